@@ -54,7 +54,8 @@ func newCertsServerCommand(issuer *auth.Issuer) *cobra.Command {
 
 func newCertsClientCommand(issuer *auth.Issuer) *cobra.Command {
 	command := &cobra.Command{Use: "client NAME", Short: "Issue a client's certificate", Args: cobra.ExactArgs(1)}
-	rights, lifetime := addRightsFlags(command), addLifetimeFlag(command, defaultCertificateLifetime)
+	rights, _ := addRightsFlags(command, false)
+	lifetime := addLifetimeFlag(command, defaultCertificateLifetime)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		name := arguments[0]
 		return reportFile(command, issuer.IssueClient(name, *rights, *lifetime), issuer.GetClientPath(name), "pass it as --tls-cert")
@@ -64,7 +65,8 @@ func newCertsClientCommand(issuer *auth.Issuer) *cobra.Command {
 
 func newCertsTokenCommand(issuer *auth.Issuer) *cobra.Command {
 	command := &cobra.Command{Use: "token NAME", Short: "Print a signed token", Args: cobra.ExactArgs(1)}
-	rights, lifetime := addRightsFlags(command), addLifetimeFlag(command, 24*time.Hour)
+	rights, _ := addRightsFlags(command, false)
+	lifetime := addLifetimeFlag(command, 24*time.Hour)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		token, err := issuer.IssueToken(arguments[0], *rights, *lifetime)
 		if err == nil {
@@ -80,9 +82,12 @@ func addLifetimeFlag(command *cobra.Command, defaultLifetime time.Duration) *tim
 }
 
 // addRightsFlags defines the flags of a credential's rights, at least one of which must be given.
-func addRightsFlags(command *cobra.Command) *auth.Rights {
+// Only a role has the texts of its ranges, which may name claims.
+func addRightsFlags(command *cobra.Command, isRole bool) (_ *auth.Rights, rangeTexts *[]string) {
 	rights, flags := new(auth.Rights), command.Flags()
 	flags.StringArrayVar(&rights.Read, "read", nil, "allow reading the keys that start with `PREFIX` (\"\": all); repeat it for several")
+	rangeTexts = flags.StringArray("read-range", nil,
+		"allow reading the objects in `RANGE`: a key prefix and values of fields, as in 'shipment/: depot = \"leeds\"'")
 	flags.StringArrayVar(&rights.Write, "write", nil, "allow reading and writing the keys that start with `PREFIX`")
 	flags.StringArrayVar(&rights.Call, "call", nil,
 		"allow calling `FUNCTION`, whichever keys it uses; a final * matches any suffix")
@@ -94,15 +99,24 @@ func addRightsFlags(command *cobra.Command) *auth.Rights {
 				return fmt.Errorf("--call: %w", err)
 			}
 		}
-		if len(rights.Read)+len(rights.Write)+len(rights.Call) == 0 && !rights.Monitor && !rights.Admin {
-			return errors.New("there would be no rights: pass --read, --write, --call, --monitor or --admin")
+		for _, text := range *rangeTexts {
+			template, err := auth.ParseRange(text)
+			if err != nil {
+				return fmt.Errorf("--read-range: %w", err)
+			} else if template.HasClaims() && !isRole {
+				return fmt.Errorf("--read-range: %q names a claim, which only a role can", text)
+			}
+			rights.Ranges = append(rights.Ranges, template.Range)
+		}
+		if len(rights.Read)+len(rights.Ranges)+len(rights.Write)+len(rights.Call) == 0 && !rights.Monitor && !rights.Admin {
+			return errors.New("there would be no rights: pass --read, --read-range, --write, --call, --monitor or --admin")
 		}
 		if rights.Admin {
-			return refuseFlags(flags, "with --admin, which covers every key", "read", "write")
+			return refuseFlags(flags, "with --admin, which covers every key", "read", "read-range", "write")
 		}
 		return nil
 	}
-	return rights
+	return rights, rangeTexts
 }
 
 // reportFile returns err, or else prints which file was written and what to do with it.

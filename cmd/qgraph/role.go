@@ -19,6 +19,7 @@ func newRoleCommand() *cobra.Command {
 		Long: "Give rights to the groups of the provider that the servers' --oidc-issuer names. A user has the rights of all\n" +
 			"roles that list one of its groups. A change applies to open connections within a few seconds.",
 		Example: `  qgraph role set dispatcher --group dispatch --read '' --write truck/ --write shipment/
+  qgraph role set depot-staff --group depots --read-range 'shipment/: depot = claim(depot)'
   qgraph role set operator --group platform --admin`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
@@ -36,11 +37,11 @@ func newRoleCommand() *cobra.Command {
 func newRoleSetCommand(connection *connectionFlags) *cobra.Command {
 	command := &cobra.Command{Use: "set NAME --group GROUP...", Short: "Create or replace a role", Args: cobra.ExactArgs(1)}
 	groups := command.Flags().StringArray("group", nil, "`GROUP` whose members get the role, as it appears in tokens; repeat it for several")
-	rights := addRightsFlags(command)
+	rights, ranges := addRightsFlags(command, true)
 	command.RunE = func(command *cobra.Command, names []string) error {
 		return sendRoleChange(command, connection, &wire.RoleChange{Role: &wire.Role{
 			Name: names[0], Groups: *groups,
-			Read: rights.Read, Write: rights.Write, Call: rights.Call, Monitor: rights.Monitor, Admin: rights.Admin,
+			Read: rights.Read, Ranges: *ranges, Write: rights.Write, Call: rights.Call, Monitor: rights.Monitor, Admin: rights.Admin,
 		}}, "set")
 	}
 	return command
@@ -83,6 +84,9 @@ func printRoles(output io.Writer, roles []*wire.Role) error {
 			for _, value := range values {
 				rights = append(rights, fmt.Sprintf("%s %q", []string{"read", "write", "call"}[index], value))
 			}
+		}
+		for _, text := range role.Ranges {
+			rights = append(rights, "read-range "+text)
 		}
 		if role.Monitor {
 			rights = append(rights, "monitor")

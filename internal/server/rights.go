@@ -83,6 +83,11 @@ func applyRoleChange(draft *wire.Metadata, change *wire.RoleChange) error {
 	case len(change.Role.Groups) == 0 || slices.Contains(change.Role.Groups, ""):
 		return fmt.Errorf("the groups of role %q are %q, expected one or more non-empty names", name, change.Role.Groups)
 	}
+	for _, text := range change.Role.Ranges {
+		if _, err := auth.ParseRange(text); err != nil {
+			return err
+		}
+	}
 	draft.Put(wire.RoleKind, name, wire.Encode(change.Role))
 	size := 0
 	for _, value := range draft.List(wire.RoleKind) {

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"sync/atomic"
@@ -233,6 +234,9 @@ func (s *session) open() {
 	identity := frontend.Identity{Principal: s.principal.Name, Address: s.conn.RemoteAddr().String(), IsMaintenance: s.isMaintenance}
 	if !s.principal.Admin {
 		identity.CanRead, identity.ReadablePrefixes = s.principal.CanRead, slices.Concat(s.principal.Read, s.principal.Write)
+		if identity.Ranges = s.principal.CompileRanges(); identity.Ranges != nil {
+			identity.RightsName = fmt.Sprintf("%q %#v", identity.ReadablePrefixes, s.principal.Ranges)
+		}
 	}
 	current.clientEvents.push(event{call: func() {
 		if s.isEvicted { // the connection failed while the event loop handled its first frame

@@ -148,6 +148,7 @@ export class Runner<T> implements TransactionState {
     } catch (error) {
       const { runError } = run;
       if (runError && (this.member || !isRefusedRead(runError))) throw runError;
+      if (hasCode(runError, "permission_denied")) run.reads.viewRun?.recordDenial();
       // The error, or the arguments of the refused read, may be the result of a stale read (S8).
       await this.#validateRun(run);
       if (runError) throw runError;

@@ -50,6 +50,7 @@ export class ViewRun {
   #lastValidation = Promise.resolve();
   readonly #options = create(wire.RefreshOptionsSchema);
   #followedKeyCount = 0;
+  #wasDenied = false;
   readonly #startedAtMs = performance.now();
 
   constructor(
@@ -81,6 +82,12 @@ export class ViewRun {
     const earlier = scans.find((scan) => scan.scannedEnd === start && scan.end === end);
     if (earlier) earlier.scannedEnd = scannedEnd;
     else if (compareKeys(scannedEnd, end) < 0 && scans.length < limits.limitedScans) scans.push(create(wire.LimitedScanSchema, { shard, start, scannedEnd, end }));
+  }
+
+  /** A denial may depend on an object (R1) that is not in the read set, so it holds only if all reads have stayed current. */
+  recordDenial(): void {
+    this.#wasDenied = true;
+    this.needsValidation ||= this.set.size > 0;
   }
 
   /** Throws conflictSignal if the run's reads are stale. runMs is the function's own time, once it has returned. */
@@ -123,7 +130,7 @@ export class ViewRun {
   /** Adds the run's other reads to the set and returns true, if they were already current at its instant (V4). */
   async #extendSet(): Promise<boolean> {
     const { reads, set } = this;
-    if (!set.marker || this.newRanges.length > 0) return false;
+    if (!set.marker || this.newRanges.length > 0 || this.#wasDenied) return false;
     const added = new ConsistentSet();
     for (const [id, item] of reads.items) if (set.items.get(id) !== item) added.addItem(item, false);
     if (added.size === 0 || set.size + added.size > limits.readObjects) return false;
@@ -161,7 +168,7 @@ export class ViewRun {
     if (result && !isMerged) this.#mergeReads(queries);
     if (result) this.set.applyRefresh(result, changes);
     this.#isConsistent = isMerged || !this.needsValidation; // a read that was not awaited may have ended meanwhile
-    if (result && applyResults(queries, result.queries)) throw conflictSignal;
+    if (result && (applyResults(queries, result.queries) || this.#wasDenied)) throw conflictSignal;
     if (changes.some((item) => reads.hasItem(item) || isInRanges(item, reads.ranges))) throw conflictSignal;
   }
 

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Client, type ClientOptions, type Transaction } from "@dalmoor-freight/qgraph";
+import { Client, type ClientOptions, type Frame, type Transaction } from "@dalmoor-freight/qgraph";
 import { TestCluster } from "./cluster.js";
 
 test("credentials and rights are enforced", async (context) => {
@@ -53,4 +53,54 @@ test("credentials and rights are enforced", async (context) => {
   await frames.next();
   cluster.runCerts("revoke", "alice");
   await assert.rejects(frames.next(), /revoked/);
+});
+
+test("a range right covers the queries, watches and objects of one depot", async (context) => {
+  const cluster = await TestCluster.start("dev", "--servers", "1", "--fault-tolerance", "0", "--tls");
+  context.after(() => cluster.stop());
+  const connect = async (...rights: string[]) => {
+    const token = cluster.runCerts("token", "user", ...rights);
+    const client = await Client.connect({ urls: cluster.listUrls("https"), tls: { ca: cluster.readCertificateFile("ca.pem") }, token });
+    context.after(() => client.close());
+    return client;
+  };
+  const admin = await connect("--admin");
+  const dispatcher = await connect("--read-range", 'shipment/: depot = "leeds"', "--write", "note/");
+  const setDepot = (key: string, depot: string) => admin.update((tx) => tx.put(key, JSON.stringify({ depot })));
+  await admin.createIndex({ name: "board", prefix: "shipment/", fields: ["depot"] });
+  await Promise.all([setDepot("shipment/1", "leeds"), setDepot("shipment/2", "leeds"), setDepot("shipment/3", "york")]);
+  const query = { index: "board", equal: ["leeds"] };
+  const denied = { code: "permission_denied" };
+  assert.equal((await dispatcher.view((tx) => tx.query(query))).objects.length, 2);
+  assert.equal(await dispatcher.view((tx) => tx.count(query)), 2);
+  assert.equal((await dispatcher.view((tx) => tx.traverse(["shipment/1"]))).length, 1);
+  await assert.rejects(dispatcher.view((tx) => tx.query({ index: "board", equal: ["york"] })), denied);
+  await assert.rejects(dispatcher.view((tx) => tx.get("shipment/3")), denied);
+
+  const frames = dispatcher.watch({ query })[Symbol.asyncIterator]();
+  const readFrame = async () => (await frames.next()).value as Frame;
+  while ((await readFrame()).members.length < 2);
+  // An object that leaves between the query and its read causes a rerun, not a denial.
+  const keys = await dispatcher.update(async (tx) => {
+    const page = await tx.query({ ...query, keysOnly: true });
+    if (page.keys.length === 2) await setDepot("shipment/2", "york");
+    tx.put("note/1", String((await tx.getMany(page.keys)).length));
+    return page.keys;
+  });
+  assert.deepEqual(keys, ["shipment/1"]);
+  const { removed, objects } = await readFrame();
+  assert.deepEqual([removed, objects], [["shipment/2"], []]);
+  await frames.return?.();
+  await assert.rejects(dispatcher.view((tx) => tx.get("shipment/2")), denied);
+
+  // So does one that is back before the view's validation.
+  await setDepot("shipment/4", "leeds");
+  let runCount = 0;
+  await dispatcher.view(async (tx) => {
+    const page = await tx.query({ ...query, keysOnly: true });
+    if (runCount++ > 0) return tx.getMany(page.keys);
+    await setDepot("shipment/4", "york");
+    return tx.get("shipment/4").finally(() => setDepot("shipment/4", "leeds"));
+  });
+  assert.ok(runCount > 1);
 });

@@ -215,6 +215,7 @@ type Role struct {
 	Call          []string               `protobuf:"bytes,5,rep,name=call,proto3" json:"call,omitempty"`
 	Monitor       bool                   `protobuf:"varint,6,opt,name=monitor,proto3" json:"monitor,omitempty"`
 	Admin         bool                   `protobuf:"varint,7,opt,name=admin,proto3" json:"admin,omitempty"`
+	Ranges        []string               `protobuf:"bytes,8,rep,name=ranges,proto3" json:"ranges,omitempty"` // in the syntax of auth.ParseRange
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -296,6 +297,13 @@ func (x *Role) GetAdmin() bool {
 		return x.Admin
 	}
 	return false
+}
+
+func (x *Role) GetRanges() []string {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
 }
 
 // ChangeRetention limits each server's change log (H7). It is an entity of Metadata, which is absent if no changes are retained.
@@ -1526,7 +1534,7 @@ const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\t \x01(\rR\x0eclusterVersion\x12+\n" +
 	"\x05roles\x18\xb4\x01 \x03(\v2\x14.qgraph.wire.v1.RoleR\x05roles\x123\n" +
 	"\x15operator_change_count\x18\xb5\x01 \x01(\x04R\x13operatorChangeCount\x12K\n" +
-	"\x10change_retention\x18\xaa\x01 \x01(\v2\x1f.qgraph.wire.v1.ChangeRetentionR\x0fchangeRetention\"\xa0\x01\n" +
+	"\x10change_retention\x18\xaa\x01 \x01(\v2\x1f.qgraph.wire.v1.ChangeRetentionR\x0fchangeRetention\"\xb8\x01\n" +
 	"\x04Role\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\tR\x06groups\x12\x12\n" +
@@ -1534,7 +1542,8 @@ const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\x05write\x18\x04 \x03(\tR\x05write\x12\x12\n" +
 	"\x04call\x18\x05 \x03(\tR\x04call\x12\x18\n" +
 	"\amonitor\x18\x06 \x01(\bR\amonitor\x12\x14\n" +
-	"\x05admin\x18\a \x01(\bR\x05admin\"\x83\x01\n" +
+	"\x05admin\x18\a \x01(\bR\x05admin\x12\x16\n" +
+	"\x06ranges\x18\b \x03(\tR\x06ranges\"\x83\x01\n" +
 	"\x0fChangeRetention\x12\x1c\n" +
 	"\n" +
 	"max_age_ms\x18\x01 \x01(\x04R\bmaxAgeMs\x12\x1b\n" +

@@ -120,6 +120,11 @@ func (m *Role) CloneVT() *Role {
 		copy(tmpContainer, rhs)
 		r.Call = tmpContainer
 	}
+	if rhs := m.Ranges; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Ranges = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -807,6 +812,15 @@ func (m *Role) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Ranges) > 0 {
+		for iNdEx := len(m.Ranges) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Ranges[iNdEx])
+			copy(dAtA[i:], m.Ranges[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Ranges[iNdEx])))
+			i--
+			dAtA[i] = 0x42
+		}
 	}
 	if m.Admin {
 		i--
@@ -2265,6 +2279,12 @@ func (m *Role) SizeVT() (n int) {
 	if m.Admin {
 		n += 2
 	}
+	if len(m.Ranges) > 0 {
+		for _, s := range m.Ranges {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3640,6 +3660,42 @@ func (m *Role) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Admin = bool(v != 0)
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ranges", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Ranges = append(m.Ranges, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

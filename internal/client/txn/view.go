@@ -63,7 +63,7 @@ func (t *Tx) validateView(isFinal bool) error {
 // Otherwise it returns errConflict.
 func (t *Tx) extendSet() error {
 	set := &t.view.set
-	if set.marker == nil || len(t.newRanges) > 0 {
+	if set.marker == nil || len(t.newRanges) > 0 || t.wasDenied() {
 		return errConflict
 	}
 	added := set.collectNewReads(t.entries)
@@ -115,11 +115,15 @@ func (t *Tx) refreshSet(isFinal bool) error {
 		t.view.lease = &wire.Release{Transaction: result.Lock, Shards: result.LockShards}
 	}
 	t.view.set, t.newRanges, t.needsValidation = set, nil, false
-	if result != nil && t.queries.applyResults(result.Queries) || t.hasReadAnyOf(changes) {
+	if result != nil && (t.queries.applyResults(result.Queries) || t.wasDenied()) || t.hasReadAnyOf(changes) {
 		return errConflict
 	}
 	return nil
 }
+
+// wasDenied reports whether a denial has ended the run. That may depend on an object (R1) which is not in the read set,
+// so it holds only if all reads have stayed current. The object may have left a query's result, and joined it again.
+func (t *Tx) wasDenied() bool { return errors.Is(t.runError, ErrPermissionDenied) }
 
 // fetchChanges sends request, and returns all pages of its refresh. result is nil if the reads were current.
 func (t *Tx) fetchChanges(request *wire.ValidateRequest) (result *wire.RefreshResult, changes []*wire.Item, err error) {

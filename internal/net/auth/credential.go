@@ -14,7 +14,7 @@ import (
 )
 
 // A certificate names its principal in a URI subject alternative name:
-// qgraph://server/NAME, or qgraph://client/NAME?read=PREFIX&write=PREFIX&call=FUNCTION&monitor=true&admin=true.
+// qgraph://server/NAME, or qgraph://client/NAME?read=PREFIX&write=PREFIX&range=JSON&call=FUNCTION&monitor=true&admin=true.
 const (
 	uriScheme  = "qgraph"
 	serverRole = "server"
@@ -47,6 +47,10 @@ func (c *tokenClaims) UnmarshalJSON(data []byte) error {
 
 func formatURI(role, name string, rights Rights) *url.URL {
 	query := url.Values{"read": rights.Read, "write": rights.Write, "call": rights.Call}
+	for _, r := range rights.Ranges {
+		encoded, _ := json.Marshal(r) // its values are JSON
+		query.Add("range", string(encoded))
+	}
 	if rights.Monitor {
 		query.Set("monitor", "true")
 	}
@@ -71,6 +75,13 @@ func parseCertificate(certificate *x509.Certificate) (*Principal, error) {
 			principal.Rights = Rights{
 				Read: query["read"], Write: query["write"], Call: query["call"],
 				Monitor: query.Get("monitor") == "true", Admin: query.Get("admin") == "true",
+			}
+			for _, encoded := range query["range"] {
+				var r Range
+				if err := r.UnmarshalJSON([]byte(encoded)); err != nil {
+					return nil, err
+				}
+				principal.Ranges = append(principal.Ranges, r)
 			}
 		default:
 			return nil, fmt.Errorf("certificate has the unknown role %q", uri.Host)

@@ -107,7 +107,7 @@ func (p *identityProvider) verifyWithCurrentKeys(token, keyID, algorithm string)
 		}
 		claims := jwt.MapClaims{}
 		expiry, err := verifyClaims(token, claims, func(*jwt.Token) (any, error) { return key.public, nil },
-			jwt.WithAudience(p.Audience), jwt.WithIssuer(p.Issuer))
+			jwt.WithAudience(p.Audience), jwt.WithIssuer(p.Issuer), jwt.WithJSONNumber())
 		if !errors.Is(err, jwt.ErrTokenSignatureInvalid) {
 			return &verifiedToken{claims, expiry, key}, err
 		}
@@ -138,7 +138,7 @@ func (p *identityProvider) parseToken(token string) (*Principal, error) {
 	}
 	principal := &Principal{
 		Name: oidcNamePrefix + escapeName(name), Expiry: verified.expiry, Groups: listTexts(findClaim(claims, p.GroupsClaim)),
-		keyMaterial: verified.key.material,
+		keyMaterial: verified.key.material, claims: claims,
 	}
 	if len(principal.Groups) == 0 {
 		return nil, fmt.Errorf("the token of %q has no groups in the claim %q", principal.Name, p.GroupsClaim)

@@ -21,6 +21,8 @@ import (
 type Rights struct {
 	Read  []string `json:"read,omitempty"`  // key prefixes that may be read
 	Write []string `json:"write,omitempty"` // key prefixes that may be read and written
+	// Ranges allows reading further objects, depending on their values.
+	Ranges []Range `json:"ranges,omitempty"`
 	// Call names the functions that may use every application key for this credential. A final "*" matches any suffix.
 	Call []string `json:"call,omitempty"`
 	// Monitor allows the metrics and the status page.
@@ -31,7 +33,7 @@ type Rights struct {
 // Equal reports whether both have the same rights in the same order.
 func (r Rights) Equal(other Rights) bool {
 	return slices.Equal(r.Read, other.Read) && slices.Equal(r.Write, other.Write) && slices.Equal(r.Call, other.Call) &&
-		r.Monitor == other.Monitor && r.Admin == other.Admin
+		slices.EqualFunc(r.Ranges, other.Ranges, Range.Equal) && r.Monitor == other.Monitor && r.Admin == other.Admin
 }
 
 // Principal is an authenticated identity. It is immutable.
@@ -46,6 +48,13 @@ type Principal struct {
 	Groups []string
 	// keyMaterial is that of the provider's key that has signed the token of such a user.
 	keyMaterial string
+	// claims is the payload of that token, from which roles take the values of ranges.
+	claims map[string]any
+}
+
+// CopyWithoutCredential returns the principal without the expiry and the signing key of its credential.
+func (p *Principal) CopyWithoutCredential() *Principal {
+	return &Principal{Name: p.Name, Rights: p.Rights, Groups: p.Groups, claims: p.claims}
 }
 
 // GetLifetimeMs returns the time until the expiry, which is at least 1, or 0 if there is none.
@@ -81,8 +90,10 @@ func (p *Principal) HasServerCertificate() bool { return p.IsServer && p != Anon
 
 // CanRead reports whether the principal may read key.
 func (p *Principal) CanRead(key string) bool {
-	return p.CanWrite(key) || !strings.HasPrefix(key, keyspace.SystemPrefix) && hasAnyPrefix(key, p.Read)
+	return p.CanWrite(key) || isApplicationKey(key) && hasAnyPrefix(key, p.Read)
 }
+
+func isApplicationKey(key string) bool { return !strings.HasPrefix(key, keyspace.SystemPrefix) }
 
 // CanWrite reports whether the principal may write key.
 func (p *Principal) CanWrite(key string) bool {

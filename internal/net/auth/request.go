@@ -21,14 +21,14 @@ func (p *Principal) CheckHello(hello *wire.Hello) *wire.Failure {
 
 // CheckRequest returns a failure unless the principal's rights cover every key and range that
 // request names. A response, refusals included, holds only such objects, except for those that
-// references lead to, which the node checks with CanRead.
+// references lead to, which the node checks with CanRead. The node also checks the bodies that only a range covers.
 func (p *Principal) CheckRequest(request *wire.Request) *wire.Failure {
 	if p.Admin {
 		return nil
 	}
 	switch operation := request.Operation.(type) {
 	case *wire.Request_Read:
-		return p.checkReadKeys(operation.Read.Keys...)
+		return p.checkRead(operation.Read)
 	case *wire.Request_Commit:
 		for _, change := range operation.Commit.GroupChanges {
 			if !p.CanWrite(change.Key) {
@@ -68,6 +68,9 @@ func (p *Principal) CheckRequest(request *wire.Request) *wire.Failure {
 		}
 		return nil
 	case *wire.Request_Query:
+		if len(p.Ranges) > 0 {
+			return nil
+		}
 		return p.checkAnyReadRight() // the front end knows the prefix of an index
 	case *wire.Request_Feed:
 		return p.checkAnyReadRight() // the feed knows the prefixes of a consumer
@@ -110,18 +113,40 @@ func (p *Principal) checkWatch(watch *wire.WatchRequest) *wire.Failure {
 			return p.deny("watch prefix %q", prefix)
 		}
 	}
+	for _, key := range watch.Keys {
+		if !p.CanRead(key) && p.mayRead(key) {
+			return p.deny("watch key %q, which only a range covers: make it the root of a live traversal", key)
+		}
+	}
 	return p.checkReadKeys(slices.Concat(watch.Keys, watch.Query.GetRoots())...)
+}
+
+func (p *Principal) checkRead(read *wire.ReadRequest) *wire.Failure {
+	for i, counter := range read.Counters {
+		if failure := p.checkItem(read.Keys[i], counter); failure != nil {
+			return failure
+		}
+	}
+	return p.checkReadKeys(read.Keys...)
+}
+
+// checkItem takes an empty counter for the body.
+func (p *Principal) checkItem(key, counter string) *wire.Failure {
+	if counter != "" && !p.CanRead(key) && p.mayRead(key) {
+		return p.deny("read the counters of key %q, which only a range covers: watch them with a live query", key)
+	}
+	return p.checkReadKeys(key)
 }
 
 func (p *Principal) checkParts(parts []*wire.Part) *wire.Failure {
 	// Parts without keys would still be logged. A call right covers only the principal's idempotency keys.
 	isEmpty := func(part *wire.Part) bool { return len(part.GetReads())+len(part.GetWrites()) == 0 }
-	if len(p.Read)+len(p.Write) == 0 && (len(p.Call) == 0 || len(parts) == 0 || slices.ContainsFunc(parts, isEmpty)) {
+	if len(p.Read)+len(p.Write)+len(p.Ranges) == 0 && (len(p.Call) == 0 || len(parts) == 0 || slices.ContainsFunc(parts, isEmpty)) {
 		return p.deny("run transactions: that needs a read right or a write right")
 	}
 	for _, part := range parts {
 		for _, read := range part.GetReads() {
-			if failure := p.checkReadKeys(read.GetKey()); failure != nil {
+			if failure := p.checkItem(read.GetKey(), read.GetCounter()); failure != nil {
 				return failure
 			}
 		}
@@ -156,7 +181,7 @@ func (p *Principal) checkAnyReadRight() *wire.Failure {
 
 func (p *Principal) checkReadKeys(keys ...string) *wire.Failure {
 	for _, key := range keys {
-		if !p.CanRead(key) {
+		if !p.mayRead(key) {
 			return p.deny("read key %q", key)
 		}
 	}

@@ -29,16 +29,23 @@ func (a *Authenticator) NeedsRoles() bool {
 	return a.provider != nil && (source == nil || !source.isCurrent())
 }
 
-// findRights returns the union of the roles that have one of groups.
-func (a *Authenticator) findRights(groups []string) (rights Rights) {
+// findRights returns the union of the roles that have one of the groups of user.
+func (a *Authenticator) findRights(user *Principal) (rights Rights) {
 	source := a.roles.Load()
 	if source == nil {
 		return rights
 	}
 	for _, role := range source.listRoles() {
-		if slices.ContainsFunc(role.Groups, func(group string) bool { return slices.Contains(groups, group) }) {
+		if slices.ContainsFunc(role.Groups, func(group string) bool { return slices.Contains(user.Groups, group) }) {
 			rights.Read, rights.Write = append(rights.Read, role.Read...), append(rights.Write, role.Write...)
 			rights.Call = append(rights.Call, role.Call...)
+			for _, text := range role.Ranges {
+				if template, err := ParseRange(text); err != nil {
+					continue // it is from a later release
+				} else if applied, found := template.applyClaims(user.claims); found {
+					rights.Ranges = append(rights.Ranges, applied)
+				}
+			}
 			rights.Monitor, rights.Admin = rights.Monitor || role.Monitor, rights.Admin || role.Admin
 		}
 	}
@@ -48,11 +55,11 @@ func (a *Authenticator) findRights(groups []string) (rights Rights) {
 // applyRoles returns a copy of a user of the identity provider, with the rights that its groups have now.
 func (a *Authenticator) applyRoles(user Principal) (*Principal, error) {
 	needsRoles := a.NeedsRoles()
-	if user.Rights = a.findRights(user.Groups); user.Equal(Rights{}) {
+	if user.Rights = a.findRights(&user); user.Equal(Rights{}) {
 		if needsRoles {
 			return nil, errRolesUnavailable
 		}
-		return nil, fmt.Errorf("no role has a group of %q, whose groups are %q; see `qgraph role`",
+		return nil, fmt.Errorf("no role has a group of %q, whose groups are %q, or the token lacks the claims of its ranges; see `qgraph role`",
 			user.Name, user.Groups[:min(len(user.Groups), maxReportedGroupCount)])
 	}
 	return &user, nil

@@ -38,7 +38,7 @@ func (a *Authenticator) CheckValidity(principal *Principal) error {
 	if a.provider.hasWithdrawnKey(principal) {
 		return fmt.Errorf("the identity provider has withdrawn the key that signed the token of %q", principal.Name)
 	}
-	if len(principal.Groups) > 0 && !principal.Equal(a.findRights(principal.Groups)) {
+	if len(principal.Groups) > 0 && !principal.Equal(a.findRights(principal)) {
 		return fmt.Errorf("the roles of %q have changed; %w", principal.Name, ErrRolesChanged)
 	}
 	return nil

@@ -101,7 +101,11 @@ func (cc *catalogCache) compileQuery(s *session, source *wire.Query, done func(*
 }
 
 func (cc *catalogCache) compileWithCatalog(s *session, source *wire.Query) (*query.Plan, *wire.Failure) {
-	return query.Compile(source, cc.current, uint32(len(cc.process.Layout.Shards)), s.canRead)
+	plan, failure := query.Compile(source, cc.current, uint32(len(cc.process.Layout.Shards)), s.canRead)
+	if s.ranges != nil && failure.GetCode() == wire.Code_CODE_PERMISSION_DENIED {
+		return cc.compileRangeQuery(s, source, failure)
+	}
+	return plan, failure
 }
 
 // needsCurrentCatalog reports whether plan, which is nil after a failure, depends on the catalog but reaches no
@@ -129,12 +133,13 @@ func (cc *catalogCache) checkEntryRange(s *session, scanned *wire.RangeRead) *wi
 	if !index.IsEntryKey(scanned.Start) {
 		return nil
 	}
-	x := cc.current.FindByEntryKey(keyspace.FindCommonPrefix(scanned.Start, scanned.End))
+	commonPrefix := keyspace.FindCommonPrefix(scanned.Start, scanned.End)
+	x := cc.current.FindByEntryKey(commonPrefix)
 	if x == nil { // it has been dropped, or another server has answered the query
 		cc.refreshCatalog()
 		return wire.NewFailure(wire.Code_CODE_STALE, "a range belongs to no index that this server knows")
 	}
-	if !s.canRead(x.Definition.Prefix) {
+	if _, head, _ := index.ParseEntryKey(commonPrefix); !s.canRead(x.Definition.Prefix) && !s.ranges.AllowsEntries(x, head) {
 		return wire.NewQueryDenial(x.Definition.Prefix)
 	}
 	return nil

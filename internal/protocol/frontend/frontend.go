@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/index"
 	"github.com/dalmoor-freight/qgraph/internal/base/prefetch"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/affinity"
@@ -112,6 +113,10 @@ type Identity struct {
 	IsMaintenance bool
 	// ReadablePrefixes has the application keys that CanRead accepts, unless that is nil.
 	ReadablePrefixes []string
+	// Ranges, unless nil, allows further objects by their values (R1). It needs CanRead.
+	Ranges index.Restrictions
+	// RightsName is needed with Ranges. It is equal only for clients that may read the same objects.
+	RightsName string
 }
 
 // OpenSession adds a client.
@@ -119,7 +124,7 @@ func (h *Frontend) OpenSession(client uint32, identity Identity) {
 	schedule := h.process.Scheduler.NewClient(identity.Principal, identity.Address)
 	h.sessions.byClient[client] = &session{
 		client: client, principal: identity.Principal, canRead: identity.CanRead, readablePrefixes: identity.ReadablePrefixes,
-		isMaintenance: identity.IsMaintenance, schedule: schedule,
+		isMaintenance: identity.IsMaintenance, schedule: schedule, ranges: identity.Ranges, memberFilter: newMemberFilter(identity),
 	}
 }
 

@@ -66,9 +66,9 @@ func (lc *locator) recordRedirects(redirects []*wire.Redirect) {
 }
 
 // locateReferent is the view.Locator of session s.
-func (lc *locator) locateReferent(s *session, key string) (shard uint32, found bool) {
+func (lc *locator) locateReferent(s *session, key string, allowsConditional bool) (shard uint32, found bool) {
 	shard = lc.chooseShard(key, 0, 0)
-	isReadable := !strings.HasPrefix(key, keyspace.SystemPrefix) && (s.canRead == nil || s.canRead(key))
+	isReadable := !strings.HasPrefix(key, keyspace.SystemPrefix) && (s.canRead == nil || s.canRead(key) || allowsConditional && s.isConditional(key))
 	return shard, isReadable && lc.routes.FindLeader(shard) != 0
 }
 

@@ -125,5 +125,5 @@ func (h *Frontend) bindContinuations(op *operation) {
 	op.finish = func(response *wire.Response) { h.finish(op, response) }
 	op.finishCommit = func(response *wire.Response) { h.commits.finishCommit(op, response) }
 	op.finishValidation = func(response *wire.Response) { h.reads.finishValidation(op, response) }
-	op.sendValidation = func(response *wire.Response) { h.reads.sendValidation(op, response) }
+	op.sendValidation = func(response *wire.Response) { h.reads.sendValidation(op, h.reads.hideRefresh(op.session, response)) }
 }

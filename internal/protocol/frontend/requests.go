@@ -71,6 +71,9 @@ func (h *Frontend) serveWithoutAdmission(s *session, request *wire.Request) bool
 	}
 	s.recordActivity(h.process.Now)
 	if request.GetLock() != nil {
+		if s.ranges != nil {
+			s.removeConditionalReads(request.GetLock())
+		}
 		h.locks.requestLock(s, request)
 		return true
 	}
@@ -123,6 +126,25 @@ func (h *Frontend) startRequest(op *operation, request *wire.Request) {
 	if op.lock = h.locks.findRequestLock(request); op.lock != nil {
 		h.locks.beginLockedRequest(op.lock, request)
 	}
+	if op.session.ranges == nil || !h.guardRequest(op, request) {
+		h.dispatchRequest(op, request)
+	}
+}
+
+// guardRequest reports whether request waits for the check of its conditional keys (R1).
+func (h *Frontend) guardRequest(op *operation, request *wire.Request) bool {
+	refuse := func(failure *wire.Failure) {
+		if op.isCommit {
+			op.knownCatalogVersion = request.GetCommit().CatalogVersion
+			h.commits.refuseCommit(op, request.GetCommit(), failure)
+		} else {
+			h.finish(op, &wire.Response{Failure: failure})
+		}
+	}
+	return h.reads.guardRequest(op, request, refuse, func() { h.dispatchRequest(op, request) })
+}
+
+func (h *Frontend) dispatchRequest(op *operation, request *wire.Request) {
 	switch {
 	case request.GetRead() != nil:
 		h.reads.read(op, request.GetRead())
@@ -173,6 +195,9 @@ func (h *Frontend) finish(op *operation, response *wire.Response) {
 	if op.moves != nil {
 		h.finishMoves(op.moves, response.Failure)
 		return
+	}
+	if op.session.ranges != nil && (op.isCommit || op.isValidation || op.isSearch) {
+		op.session.hideObjects(response)
 	}
 	h.admission.release(op, response)
 	if op.isCommit && op.knownCatalogVersion != h.catalogs.current.GetVersion() {

@@ -4,10 +4,12 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/freelist"
+	"github.com/dalmoor-freight/qgraph/internal/base/index"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/nodestate"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/scheduler"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/subscription"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/watch"
 )
 
 // sessionTable has the clients' sessions, and collects what the next flush sends to each.
@@ -28,6 +30,8 @@ type session struct {
 	readablePrefixes []string
 	internal         *InternalSession // nil for a client
 	canRead          func(key string) bool
+	ranges           index.Restrictions // see range_rights.go
+	memberFilter     *watch.MemberFilter
 	isMaintenance    bool
 	outgoing         *wire.ResponseBatch
 	schedule         *scheduler.Client

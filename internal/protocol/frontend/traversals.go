@@ -21,8 +21,11 @@ func (rs *readService) traverse(op *operation, request *wire.TraverseRequest) {
 
 // continueTraversal starts the next round of t, or ends it.
 func (rs *readService) continueTraversal(t *traversal) {
-	if failure := t.checkRights(); failure != nil {
-		t.finish(&wire.Response{Failure: failure})
+	if key, found := t.findUnreadableKey(); found && t.session.isConditional(key) { // the client walks on by itself (R1)
+		t.finish(&wire.Response{Items: t.Items, Truncated: true})
+		return
+	} else if found {
+		t.finish(&wire.Response{Failure: wire.NewFailure(wire.Code_CODE_PERMISSION_DENIED, "the traversal reaches %q, which the client may not read", key)})
 		return
 	}
 	keys, search := t.PlanRound()
@@ -54,15 +57,14 @@ func (rs *readService) continueTraversal(t *traversal) {
 	rs.calls.startGroup(&callGroup{session: t.session, subscribes: !read.SkipsCache, takeResponse: t.takeResponse, done: done}, calls)
 }
 
-func (t *traversal) checkRights() *wire.Failure {
+func (t *traversal) findUnreadableKey() (key string, found bool) {
 	nodes := t.GetNodes()
 	for ; t.session.canRead != nil && t.checkedCount < len(nodes); t.checkedCount++ {
 		if key := nodes[t.checkedCount].Key; !t.session.canRead(key) {
-			return wire.NewFailure(wire.Code_CODE_PERMISSION_DENIED,
-				"the traversal reaches %q, which the client may not read", key)
+			return key, true
 		}
 	}
-	return nil
+	return "", false
 }
 
 func (t *traversal) takeResponse(_ *wire.ShardRequest, response *wire.ShardResponse) {

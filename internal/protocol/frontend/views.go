@@ -72,7 +72,8 @@ func (rs *readService) finishValidation(op *operation, response *wire.Response) 
 		pending.done(response)
 		return
 	}
-	locateKey := func(key string) (uint32, bool) { return rs.locator.locateReferent(s, key) }
+	followsRefs := len(request.Refresh.FollowedKeys)+len(request.Refresh.FollowedLabels) > 0 // otherwise only queries add keys
+	locateKey := func(key string) (uint32, bool) { return rs.locator.locateReferent(s, key, !followsRefs) }
 	rs.startRefresh(&refresh{session: s, refusal: response, done: pending.done}, request, pending.evaluators, func() *view.Refresh {
 		return view.NewRefresh(rs.process.DrawID(), request, locateKey, op.group.staleShards, pending.startedAt, rs.process.Now)
 	})

@@ -32,9 +32,10 @@ func (h *Frontend) newWatchHub(getQueueBytes func(client uint32) int) *watch.Hub
 			return h.sessions.byClient[client] != nil && h.sessions.byClient[client].watchLoadCount > 0
 		},
 		CanRead: func(client uint32, key string) bool {
-			canRead := h.sessions.byClient[client].canRead
-			return canRead == nil || canRead(key)
+			s := h.sessions.byClient[client]
+			return s.canRead == nil || s.canRead(key) || s.ranges.CoversKey(key) // its filter has passed the member
 		},
+		GetMemberFilter: func(client uint32) *watch.MemberFilter { return h.sessions.byClient[client].memberFilter },
 		IsIndexReadable: func(x *index.Index) bool {
 			current := h.catalogs.current.FindByName(x.Definition.Name)
 			return current != nil && current.ID == x.ID && current.IsReadable()

@@ -34,7 +34,7 @@ type queryCursor struct {
 }
 
 func (h *Hub) openCursor(w *watcher, definition *wire.LiveQuery, plan *query.Plan) *wire.Failure {
-	q, failure := h.openQuery(definition, plan)
+	q, failure := h.openQuery(definition, plan, h.GetMemberFilter(w.client))
 	if failure != nil {
 		return failure
 	}

@@ -41,6 +41,8 @@ type HubConfig struct {
 	IsLoading func(client uint32) bool
 	// CanRead reports whether a client has the right to read key.
 	CanRead func(client uint32, key string) bool
+	// GetMemberFilter returns nil unless a client's rights depend on the values of objects.
+	GetMemberFilter func(client uint32) *MemberFilter
 	// IsIndexReadable reports whether this server's catalog still allows reads of x.
 	IsIndexReadable func(x *index.Index) bool
 	// RefreshCatalog updates this server's catalog in the background.

@@ -14,6 +14,7 @@ type keySource struct {
 	source
 	objectCopy
 	neededAt time.Duration
+	isHidden bool // by the query's filter
 
 	// While hasPage is false, the backlog is complete only below gapTime.
 	hasPage      bool
@@ -142,6 +143,9 @@ func (s *keySource) applyChange(c *change) {
 	item := c.getDetachedItem()
 	q.addCopyBytes(len(item.Content) - len(s.item.Content))
 	q.needsSelection = q.needsSelection || q.definition.Depth > 0 && !wire.HaveEqualRefs(item.Content, s.item.Content)
+	if q.filter != nil && q.filter.IsHidden(item) != s.isHidden {
+		s.isHidden, q.needsSelection = !s.isHidden, true
+	}
 	if s.item = item; c.Page != nil {
 		s.pageTime = c.LatestTime
 	}

@@ -29,6 +29,15 @@ const (
 type queryName struct {
 	definition string
 	indexID    uint64
+	filterName string
+}
+
+// MemberFilter leaves objects out of a client's live queries (R1).
+type MemberFilter struct {
+	// Name is equal only for filters that hide the same bodies.
+	Name string
+	// IsHidden reports whether a body is no member. Its references are then not followed.
+	IsHidden func(*wire.Item) bool
 }
 
 // queryTable has the live queries of a hub.
@@ -60,7 +69,8 @@ type liveQuery struct {
 	table        *queryTable
 	name         queryName
 	definition   *wire.LiveQuery
-	plan         *query.Plan // of definition.Range, or nil
+	plan         *query.Plan   // of definition.Range, or nil
+	filter       *MemberFilter // or nil
 	limit        int
 	zeroCounters []int64
 	watchers     []*watcher
@@ -92,9 +102,12 @@ type liveQuery struct {
 }
 
 // openQuery returns the query with definition, whose range has plan. Its first advance starts it.
-func (h *Hub) openQuery(definition *wire.LiveQuery, plan *query.Plan) (*liveQuery, *wire.Failure) {
+func (h *Hub) openQuery(definition *wire.LiveQuery, plan *query.Plan, filter *MemberFilter) (*liveQuery, *wire.Failure) {
 	encoded := wire.Encode(definition)
 	name, rangeCount := queryName{definition: string(encoded)}, len(definition.Prefixes)
+	if filter != nil {
+		name.filterName = filter.Name
+	}
 	if plan != nil && plan.Index != nil && plan.Index.IsPartitionedByValue() && len(plan.Partitions) > 1 {
 		return nil, wire.NewFailure(wire.Code_CODE_INVALID, "index %q is partitioned by %q, so a watched range needs an equal value for that field",
 			plan.Index.Definition.Name, plan.Index.Definition.PartitionBy)
@@ -110,7 +123,7 @@ func (h *Hub) openQuery(definition *wire.LiveQuery, plan *query.Plan) (*liveQuer
 	if h.queries.usedBytes+size > h.QueryBytes-h.QueryBytes/8 { // the rest is for the growth of the open queries
 		return nil, h.buildOverloadFailure()
 	}
-	q := &liveQuery{table: &h.queries, name: name, definition: new(wire.LiveQuery), plan: plan}
+	q := &liveQuery{table: &h.queries, name: name, definition: new(wire.LiveQuery), plan: plan, filter: filter}
 	wire.MustDecode(encoded, q.definition) // does not pin the network buffer
 	q.limit = cmp.Or(int(definition.Limit), int(definition.Range.GetLimit()), wire.MaxWatchTargets+1)
 	q.zeroCounters = make([]int64, len(definition.Counters))

@@ -77,7 +77,7 @@ func (q *liveQuery) checkResultSize(h *Hub) bool {
 			resultBytes += len(member.item.Key) + len(member.item.Content)
 		}
 	}
-	if len(q.members) > wire.MaxWatchTargets {
+	if max(len(q.members), len(q.memberSources)) > wire.MaxWatchTargets {
 		q.fail(h, wire.NewFailure(wire.Code_CODE_TOO_LARGE, "the live query selects more than %d objects; give it a limit", wire.MaxWatchTargets))
 	} else if resultBytes > wire.MaxLiveQueryBytes {
 		q.fail(h, wire.NewFailure(wire.Code_CODE_TOO_LARGE, "the live query's objects have %d bytes, over the limit of %d", resultBytes, wire.MaxLiveQueryBytes))

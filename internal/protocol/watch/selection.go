@@ -135,7 +135,7 @@ func findNextSource(sources []*rangeSource) (next *rangeSource) {
 	return next
 }
 
-// addKey makes key a member, and returns its source. It returns nil if that has to wait for the next tick.
+// addKey makes key a member, and returns its source. It returns nil if the object is hidden, or has to wait for the next tick.
 func (q *liveQuery) addKey(h *Hub, key string) *keySource {
 	s := q.sourcesByKey[key]
 	if s == nil {
@@ -149,7 +149,12 @@ func (q *liveQuery) addKey(h *Hub, key string) *keySource {
 	}
 	if s.selection != q.selection {
 		s.selection = q.selection
-		q.members, q.memberSources = append(q.members, &s.objectCopy), append(q.memberSources, s)
+		if q.memberSources = append(q.memberSources, s); !s.isHidden {
+			q.members = append(q.members, &s.objectCopy)
+		}
+	}
+	if s.isHidden { // it stays subscribed, because it may return
+		return nil
 	}
 	return s
 }

@@ -98,7 +98,8 @@ func newHarness(limitBytes int) *harness {
 	links := link.NewTable(state, h)
 	h.publisher = NewPublisher(state, links, h)
 	h.Hub = NewHub(HubConfig{
-		Process: state, Links: links, Routes: route.NewTable(state, links), TargetBytes: limitBytes, BacklogBytes: limitBytes,
+		GetMemberFilter: func(uint32) *MemberFilter { return nil },
+		Process:         state, Links: links, Routes: route.NewTable(state, links), TargetBytes: limitBytes, BacklogBytes: limitBytes,
 		QueryBytes: limitBytes, CanRead: func(uint32, string) bool { return true },
 		SendFrame: func(_ uint32, frame *wire.WatchFrame) { h.frames = append(h.frames, frame) },
 		IsLoading: func(uint32) bool { return false }, IsCongested: func(uint32) bool { return false },

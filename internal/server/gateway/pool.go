@@ -78,7 +78,7 @@ func (p *sessionPool) acquire(ctx context.Context, principal *auth.Principal) (*
 	// Each call has been authenticated, so the session may outlive the credential of the first. It keeps the groups,
 	// because a call that arrives after a pause is authenticated with roles that may be outdated.
 	if principal != auth.Anonymous { // which is compared by address
-		principal = &auth.Principal{Name: principal.Name, Rights: principal.Rights, Groups: principal.Groups}
+		principal = principal.CopyWithoutCredential()
 	}
 	opened, err := openSession(ctx, p.backend, principal, sessionCacheBytes)
 	if err != nil {
