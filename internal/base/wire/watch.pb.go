@@ -507,10 +507,12 @@ type WatchSubscription struct {
 	AsksLocations bool     `protobuf:"varint,9,opt,name=asks_locations,json=asksLocations,proto3" json:"asks_locations,omitempty"`
 	MovedKeys     []string `protobuf:"bytes,10,rep,name=moved_keys,json=movedKeys,proto3" json:"moved_keys,omitempty"` // more keys, whose answers also have their bodies
 	// If set, the message only asks for a WatchPage of this key, which is already subscribed.
-	PageKey       string `protobuf:"bytes,11,opt,name=page_key,json=pageKey,proto3" json:"page_key,omitempty"`
-	HasCounters   bool   `protobuf:"varint,12,opt,name=has_counters,json=hasCounters,proto3" json:"has_counters,omitempty"` // the page has counters, and the leader pushes adds while page_key stays subscribed
-	PageCut       uint64 `protobuf:"varint,13,opt,name=page_cut,json=pageCut,proto3" json:"page_cut,omitempty"`             // if set, the page should have only the changes below this microsecond
-	PageVersion   uint64 `protobuf:"varint,14,opt,name=page_version,json=pageVersion,proto3" json:"page_version,omitempty"` // if the body has this version, the page omits its content
+	PageKey     string `protobuf:"bytes,11,opt,name=page_key,json=pageKey,proto3" json:"page_key,omitempty"`
+	HasCounters bool   `protobuf:"varint,12,opt,name=has_counters,json=hasCounters,proto3" json:"has_counters,omitempty"` // the page has counters, and the leader pushes adds while page_key stays subscribed
+	PageCut     uint64 `protobuf:"varint,13,opt,name=page_cut,json=pageCut,proto3" json:"page_cut,omitempty"`             // if set, the page should have only the changes below this microsecond
+	PageVersion uint64 `protobuf:"varint,14,opt,name=page_version,json=pageVersion,proto3" json:"page_version,omitempty"` // if the body has this version, the page omits its content
+	// If set, the message only asks for resolved times until they have passed this microsecond. Before cluster version 3, every stream gets all.
+	AwaitedTime   uint64 `protobuf:"varint,15,opt,name=awaited_time,json=awaitedTime,proto3" json:"awaited_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -643,7 +645,14 @@ func (x *WatchSubscription) GetPageVersion() uint64 {
 	return 0
 }
 
-// WatchPush is what a leader sends a session server periodically. Its fields apply in order.
+func (x *WatchSubscription) GetAwaitedTime() uint64 {
+	if x != nil {
+		return x.AwaitedTime
+	}
+	return 0
+}
+
+// WatchPush is what a leader sends a session server. Its fields apply in order.
 type WatchPush struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Stream      uint64                 `protobuf:"fixed64,1,opt,name=stream,proto3" json:"stream,omitempty"`
@@ -1019,7 +1028,7 @@ const file_qgraph_wire_v1_watch_proto_rawDesc = "" +
 	"\n" +
 	"kept_count\x18\x02 \x01(\rR\tkeptCount\x12\x1d\n" +
 	"\n" +
-	"added_keys\x18\x03 \x03(\tR\taddedKeys\"\xaf\x03\n" +
+	"added_keys\x18\x03 \x03(\tR\taddedKeys\"\xd2\x03\n" +
 	"\x11WatchSubscription\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12!\n" +
 	"\fopens_stream\x18\x02 \x01(\bR\vopensStream\x12#\n" +
@@ -1036,7 +1045,8 @@ const file_qgraph_wire_v1_watch_proto_rawDesc = "" +
 	"\bpage_key\x18\v \x01(\tR\apageKey\x12!\n" +
 	"\fhas_counters\x18\f \x01(\bR\vhasCounters\x12\x19\n" +
 	"\bpage_cut\x18\r \x01(\x04R\apageCut\x12!\n" +
-	"\fpage_version\x18\x0e \x01(\x04R\vpageVersion\"\xae\x02\n" +
+	"\fpage_version\x18\x0e \x01(\x04R\vpageVersion\x12!\n" +
+	"\fawaited_time\x18\x0f \x01(\x04R\vawaitedTime\"\xae\x02\n" +
 	"\tWatchPush\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x125\n" +
 	"\achanges\x18\x02 \x03(\v2\x1b.qgraph.wire.v1.WatchChangeR\achanges\x12!\n" +

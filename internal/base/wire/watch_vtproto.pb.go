@@ -219,6 +219,7 @@ func (m *WatchSubscription) CloneVT() *WatchSubscription {
 	r.HasCounters = m.HasCounters
 	r.PageCut = m.PageCut
 	r.PageVersion = m.PageVersion
+	r.AwaitedTime = m.AwaitedTime
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -848,6 +849,11 @@ func (m *WatchSubscription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AwaitedTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AwaitedTime))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.PageVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PageVersion))
@@ -1564,6 +1570,9 @@ func (m *WatchSubscription) SizeVT() (n int) {
 	}
 	if m.PageVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PageVersion))
+	}
+	if m.AwaitedTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AwaitedTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3274,6 +3283,25 @@ func (m *WatchSubscription) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PageVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedTime", wireType)
+			}
+			m.AwaitedTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AwaitedTime |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -89,15 +89,6 @@ func (t *Table) SendInvalidation(server uint32, m *wire.Invalidation) {
 	wire.MustEncode(m.MarshalToSizedBufferVT(t.sendDeferred(server, deferralTimeout).ReserveMessage(wire.KindInvalidation, m.SizeVT())))
 }
 
-// watchPushDeferralTimeout ends at the second tick, which keeps a change's delay within 100 ms.
-const watchPushDeferralTimeout = 3 * TickInterval / 2
-
-// SendDeferredWatchPush sends push, which it keeps until then, with the link's next batch.
-func (t *Table) SendDeferredWatchPush(server uint32, push *wire.WatchPush) {
-	batch := t.sendDeferred(server, watchPushDeferralTimeout)
-	batch.WatchPushes = append(batch.WatchPushes, push)
-}
-
 // SendAcknowledge sends a client's acknowledgement, deferred.
 func (t *Table) SendAcknowledge(server uint32, m *wire.Acknowledge) {
 	if server == t.process.Server {

@@ -79,7 +79,8 @@ type liveQuery struct {
 
 	cut uint64
 	// minCut is above the commit times that the latest watcher's client has seen.
-	minCut uint64
+	minCut      uint64
+	awaitedTime uint64 // the highest that its frontier has had to pass
 	// heldSince is the cluster time since which no cut has been published, or 0 if the current one has.
 	heldSince     uint64
 	cutChosenAt   time.Duration
@@ -193,13 +194,14 @@ func (q *liveQuery) advance(h *Hub) {
 	case q.heldSince != 0 && h.Process.Now-q.cutChosenAt > q.computeHoldTimeout(h) && !q.tryCut(h):
 		q.raiseCut(h, h.readClock())
 	}
-	if q.heldSince != 0 && !q.tryCut(h) {
-		return
+	if q.heldSince == 0 || q.tryCut(h) {
+		if q.inspectSources(h); q.frontier > q.cut {
+			q.raiseCut(h, q.frontier)
+			q.tryCut(h)
+		}
 	}
-	q.inspectSources(h)
-	if q.frontier > q.cut {
-		q.raiseCut(h, q.frontier)
-		q.tryCut(h)
+	if q.hasWork() {
+		q.awaitTime(h, max(q.cut, q.minCut))
 	}
 }
 

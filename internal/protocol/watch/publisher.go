@@ -10,16 +10,8 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/protocol/nodestate"
 )
 
-const (
-	// pushInterval is the time between the resolved times of a leader.
-	pushInterval = 50 * time.Millisecond
-	// closeTimeout is how long a slow shard delays the resolved times of the others.
-	closeTimeout = pushInterval / 2
-	// A stream's changes are pushed early once they reach pushBytes.
-	pushBytes = 256 << 10
-	// streamPingInterval makes the failure detector notice a paused session server.
-	streamPingInterval = time.Second
-)
+// A stream's changes are pushed early once they reach pushBytes.
+const pushBytes = 256 << 10
 
 // Leaders is what a Publisher needs of the shards that its server leads.
 type Leaders interface {
@@ -47,6 +39,12 @@ type stream struct {
 	isUrgent  bool
 	lastMatch *wire.WatchChange
 	answers   link.Window
+	shards    []uint32 // those that list this stream
+
+	awaited awaitedTimes
+	// The Publisher's pushCount and period, and the time, when it last pushed resolved times.
+	timesPush, timesPeriod uint64
+	timesPushedAt          time.Duration
 }
 
 // publishedShard has the subscriptions of a shard under one leadership.
@@ -58,6 +56,7 @@ type publishedShard struct {
 	counters     targetTable[*stream]
 	resolvedTime uint64
 	isClosing    bool
+	timesPush    uint64 // as in stream
 }
 
 // Publisher pushes the writes of the shards that a server leads to subscribed session servers.
@@ -69,11 +68,12 @@ type Publisher struct {
 	shards  []*publishedShard // nil without subscriptions
 	streams []*stream
 	// period numbers the pushInterval of cluster time in which times were last closed.
-	period uint64
+	period       uint64
+	proposedTime uint64 // the microsecond that was closed then
 	// Those times are pushed once closingCount shards have closed them, or at pushDeadline, which is 0 afterwards.
 	closingCount int
 	pushDeadline time.Duration
-	pingAt       time.Duration
+	pushCount    uint64 // of the calls of pushResolvedTimes
 	// answerCost is what the answers since the last tick have cost; see maxAnswerCost.
 	answerCost int
 	// nextAnswerShard is where the next tick continues to answer.
@@ -107,6 +107,8 @@ func (p *Publisher) HandleBatch(from uint32, batch *wire.PeerBatch) {
 		switch isKnown := s != nil && s.id == subscription.Stream; {
 		case subscription.ClosesStream && isKnown:
 			p.removeStream(s)
+		case isKnown && subscription.AwaitedTime != 0:
+			p.handleAwaitedTime(s, subscription.AwaitedTime)
 		case isKnown:
 			p.applySubscription(s, subscription)
 		case !subscription.ClosesStream:
@@ -138,7 +140,7 @@ func (p *Publisher) applySubscription(s *stream, subscription *wire.WatchSubscri
 			p.shards[subscription.Shard] = shard
 		}
 		if !slices.Contains(shard.streams, s) {
-			shard.streams = append(shard.streams, s)
+			shard.streams, s.shards = append(shard.streams, s), append(s.shards, subscription.Shard)
 		}
 		for _, t := range targets {
 			shard.add(t, s)
@@ -147,6 +149,7 @@ func (p *Publisher) applySubscription(s *stream, subscription *wire.WatchSubscri
 			p.addLocationQuestions(s, subscription, targets)
 		}
 		s.isUrgent = true
+		p.awaitCurrentTime(s)
 	}
 }
 
@@ -155,6 +158,7 @@ func (p *Publisher) unsubscribeShard(number uint32, s *stream) {
 	if shard == nil || !slices.Contains(shard.streams, s) {
 		return
 	}
+	s.removeShard(number)
 	if len(shard.streams) == 1 {
 		p.shards[number] = nil
 		return
@@ -169,8 +173,8 @@ func (p *Publisher) removeStream(s *stream) {
 	if s == nil {
 		return
 	}
-	for number := range p.shards {
-		p.unsubscribeShard(uint32(number), s)
+	for _, number := range slices.Clone(s.shards) {
+		p.unsubscribeShard(number, s)
 	}
 	p.streams = slices.DeleteFunc(p.streams, func(other *stream) bool { return other == s })
 }
@@ -191,6 +195,7 @@ func (p *Publisher) HandleStepDown(number uint32) {
 	if shard := p.shards[number]; shard != nil {
 		for _, s := range shard.streams {
 			s.endShard(number)
+			s.removeShard(number)
 		}
 		p.shards[number] = nil
 	}
@@ -221,6 +226,7 @@ func (p *Publisher) PublishChange(number uint32, change *wire.WatchChange) {
 	if shard := p.shards[number]; shard != nil {
 		shard.getTable(change.Item.Counter != "").visitMatches(change.Item.Key, func(s *stream) {
 			if s.lastMatch != change {
+				s.awaited.add(change.Time)
 				p.appendChange(s, change)
 			}
 		})
@@ -251,6 +257,10 @@ func (s *stream) openPush() *wire.WatchPush {
 	return s.push
 }
 
+func (s *stream) removeShard(number uint32) {
+	s.shards = slices.DeleteFunc(s.shards, func(other uint32) bool { return other == number })
+}
+
 func (s *stream) endShard(number uint32) {
 	push := s.openPush()
 	push.EndedShards, s.isUrgent = append(push.EndedShards, number), true
@@ -261,21 +271,14 @@ func (p *Publisher) sendPush(server uint32, push *wire.WatchPush) {
 	batch.WatchPushes = append(batch.WatchPushes, push)
 }
 
-// flushStream lets a periodic push wait for the link's next batch, except between replication peers.
-// In a large cluster nearly every link carries one, and few carry a batch per flush.
 func (p *Publisher) flushStream(s *stream) {
 	push := s.openPush()
 	push.Sequence = s.sequence
-	if s.isUrgent || s.pushBytes >= pushBytes || p.links.IsReplicationPeer(s.server) {
-		p.sendPush(s.server, push)
-	} else {
-		p.links.SendDeferredWatchPush(s.server, push)
-	}
+	p.sendPush(s.server, push)
 	s.push, s.pushBytes, s.isUrgent, s.lastMatch = nil, 0, false, nil
 }
 
-// Tick starts closing a time at each multiple of pushInterval in cluster time, and pushes it on a later tick. All leaders
-// thus advance together, and a watcher of many needs only one frame per interval.
+// Tick answers questions, and pushes what is due.
 func (p *Publisher) Tick() {
 	if p.process.Now > p.historyEndsAt {
 		p.history = nil
@@ -284,65 +287,10 @@ func (p *Publisher) Tick() {
 		return
 	}
 	p.answerQuestions()
-	now, period := p.process.Now, p.process.GetClusterTime()/uint64(pushInterval.Microseconds())
-	isPushDue := p.pushDeadline != 0 && (p.closingCount == 0 || now >= p.pushDeadline)
-	if isPushDue {
-		p.pushDeadline = 0
-		p.addResolvedTimes()
-	}
+	p.tickResolvedTimes()
 	for _, s := range p.streams {
-		if isPushDue || s.isUrgent {
+		if s.isUrgent {
 			p.flushStream(s)
 		}
-		if isPushDue && now >= p.pingAt {
-			p.links.ExpectReply(s.server)
-		}
-	}
-	if isPushDue && now >= p.pingAt {
-		p.pingAt = now + streamPingInterval
-	}
-	if period != p.period && p.pushDeadline == 0 {
-		p.period, p.pushDeadline, p.closingCount = period, now+closeTimeout, 0
-		p.closeTimes()
-	}
-}
-
-// closeTimes closes the current time on every watched shard (H4).
-func (p *Publisher) closeTimes() {
-	proposed, period := p.process.AdvanceCommitClock(), p.period
-	for number, shard := range p.shards {
-		if shard == nil || shard.isClosing || !p.leaders.IsServing(uint32(number)) {
-			continue
-		}
-		shard.isClosing = true
-		p.closingCount++
-		p.leaders.CloseTime(uint32(number), proposed, true, func(closed committime.Time) {
-			if shard.isClosing = false; period == p.period {
-				p.closingCount--
-			}
-			shard.resolvedTime = max(shard.resolvedTime, committime.ToMicroseconds(closed))
-		})
-	}
-}
-
-// addResolvedTimes lists undecided writes by key instead of lowering the resolved time, so that a
-// pending attempt delays only the watchers of its own keys (H5).
-func (p *Publisher) addResolvedTimes() {
-	for i, shard := range p.shards {
-		number := uint32(i)
-		if shard == nil || !p.leaders.IsServing(number) {
-			continue
-		}
-		for _, s := range shard.streams {
-			push := s.openPush()
-			push.Shards, push.ResolvedTimes = append(push.Shards, number), append(push.ResolvedTimes, shard.resolvedTime)
-		}
-		p.leaders.VisitLockedKeys(number, func(key string, time uint64, isAdd bool) {
-			if time < shard.resolvedTime {
-				shard.getTable(isAdd).visitMatches(key, func(s *stream) {
-					s.push.Locks = append(s.push.Locks, &wire.WatchLock{Key: key, Time: time, IsAdd: isAdd})
-				})
-			}
-		})
 	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// A leader that has pushed nothing for pushPingTimeout is left to the failure detector, which
+	// A leader whose push is overdue by pushPingTimeout is left to the failure detector, which
 	// pings it. The stream ends after pushTimeout even if the link works.
 	pushPingTimeout = 3 * pushInterval
 	pushTimeout     = 3 * time.Second
@@ -24,6 +24,15 @@ type upstream struct {
 	acknowledgedSequence uint64
 	heardAt              time.Duration
 	isOpened, isClosed   bool
+
+	// The leader pushes resolved times until they have passed awaitedTime. Every period from busySince to that has been awaited.
+	awaitedTime, busySince uint64
+	requestedAt            time.Duration // of the last request for a time
+}
+
+// isPushOverdue reports whether the leader has missed a heartbeat, or the answer to a request.
+func (u *upstream) isPushOverdue(now time.Duration) bool {
+	return now-u.heardAt > heartbeatInterval+pushPingTimeout || u.requestedAt > u.heardAt && now-u.requestedAt > pushPingTimeout
 }
 
 // subscriber is a watcher of keys and prefixes, a listing, or a source of a live query. Its methods change no subscription.
@@ -221,9 +230,9 @@ func (h *Hub) startGeneration(number uint32) {
 
 func (h *Hub) tickUpstreams() {
 	for _, u := range slices.Backward(h.upstreams) { // closeUpstream moves only later elements
-		if silence := h.Process.Now - u.heardAt; u.shardCount == 0 || silence > pushTimeout {
+		if u.shardCount == 0 || h.Process.Now-u.heardAt > pushTimeout {
 			h.closeUpstream(u)
-		} else if silence > pushPingTimeout {
+		} else if u.isPushOverdue(h.Process.Now) {
 			h.Links.ExpectReply(u.server)
 		}
 	}
@@ -256,6 +265,7 @@ func (h *Hub) applyPush(u *upstream, push *wire.WatchPush) {
 	u.heardAt, u.acknowledgedSequence = h.Process.Now, push.Sequence
 	h.pushCount++
 	for _, pushed := range push.Changes {
+		u.awaitedTime = max(u.awaitedTime, pushed.Time) // as the leader does for each change
 		switch number := h.findShard(pushed.Item.Key); {
 		case h.shards[number].upstream != u:
 		case pushed.Page != nil:
