@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/health"
 )
 
 // A process counts as disconnected once it has received nothing on a working link for this long.
@@ -80,5 +81,5 @@ func (t *Table) switchIncarnation(l *link, incarnation uint64) {
 	copy(l.incarnations[1:index+1], l.incarnations[:index])
 	l.incarnations[0] = next
 	l.incarnation, l.receivedSequence, l.receivedRound, l.echoedRound = incarnation, next.sequence, 0, 0
-	l.receivedEpoch = 0
+	l.receivedEpoch, l.probation = 0, health.Probation{}
 }

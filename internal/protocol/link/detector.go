@@ -23,6 +23,9 @@ type detector struct {
 	healthScore       time.Duration
 	syncLatency       time.Duration // of the server's log, as of its last ping
 
+	probation  health.Probation
+	wasHealthy bool // at changedAt
+
 	// As of the last tick or batch. Failed lasts until the next batch.
 	level                            accrual.Level
 	roundTrip, retransmissionTimeout time.Duration
@@ -31,6 +34,7 @@ type detector struct {
 	lastBatchTime                uint64        // the highest cluster time at which the server has sent a received batch
 	expectingSince               time.Duration // 0 if no reply is due
 	progressAnsweredAt           time.Duration
+	unansweredCount              int // the batches sent since heardAt
 	// When the last batch with messages arrived, and the smoothed time between such batches.
 	trafficAt, trafficInterval time.Duration
 
@@ -87,7 +91,7 @@ func (t *Table) recordReceipt(l *link, batch *wire.PeerBatch, isReset bool) {
 		l.trafficAt = now
 	}
 	l.heardAt, l.expectingSince, l.isBroken, l.level = now, 0, false, accrual.Responsive
-	l.lastBatchTime = max(l.lastBatchTime, batch.Time)
+	l.unansweredCount, l.lastBatchTime = 0, max(l.lastBatchTime, batch.Time)
 	l.isUnreachable, l.isDegraded, l.isCatchingUp = batch.Unreachable, batch.Degraded, batch.CatchingUp
 	if batch.Ping {
 		l.syncLatency = time.Duration(batch.SyncLatencyMs) * time.Millisecond
@@ -202,6 +206,11 @@ func (t *Table) GetLastBatchTime(server uint32) uint64 { return t.get(server).la
 // GetStableDuration returns the time since the link to server last changed.
 func (t *Table) GetStableDuration(server uint32) time.Duration {
 	return t.process.Now - t.get(server).changedAt
+}
+
+// IsOnProbation reports whether server has not been healthy for long enough to get its shards back.
+func (t *Table) IsOnProbation(server uint32) bool {
+	return t.GetStableDuration(server) < t.get(server).probation.GetDuration()
 }
 
 // GetRoundTrip returns the smoothed round trip to server.

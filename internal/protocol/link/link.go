@@ -22,6 +22,8 @@ const (
 	// cleanupDeferralTimeout is for messages that only let the receiver free a record. It is well below
 	// the interval at which a coordinator repeats a Decide.
 	cleanupDeferralTimeout = 3 * nodestate.BackgroundPeriod
+	// maxUnansweredCount batches may go to a silent server without a ping. Most links of a large cluster carry a few a second.
+	maxUnansweredCount = 4
 )
 
 // Observer is told about changes of a link.
@@ -209,9 +211,9 @@ func (t *Table) Flush(send func(server uint32, batch *wire.PeerBatch)) {
 		batch.Time, batch.Epoch = t.process.GetClusterTime(), t.epoch
 		t.writeCommitClock(batch)
 		batch.ConnectedSinceMs = t.connected.getStartMs(t.process.GetClusterTime())
-		// Sending to a server that this one cannot hear would hide the cut from both.
-		if now := t.process.Now; now-l.heardAt > timeouts.Stall && l.expectingSince == 0 {
-			l.expectReply(now)
+		// Frequent batches to a server that this one cannot hear would hide the cut from both.
+		if l.unansweredCount++; l.unansweredCount > maxUnansweredCount && t.process.Now-l.heardAt > timeouts.Stall {
+			l.expectReply(t.process.Now)
 		}
 		if batch.Ping {
 			batch.ClockUs = uint64(t.process.Now.Microseconds())
@@ -296,7 +298,11 @@ func (t *Table) HandleReset(server uint32) {
 }
 
 func (t *Table) reportChange(l *link, isReset bool) {
-	l.changedAt = t.process.Now
+	isHealthy := !l.isSilent() && !l.isDegraded
+	if l.wasHealthy && !isHealthy {
+		l.probation.RecordFailure(t.process.Now - l.changedAt)
+	}
+	l.changedAt, l.wasHealthy = t.process.Now, isHealthy
 	if isReset {
 		t.process.Counters.LinkResets++
 	}

@@ -8,7 +8,8 @@ import (
 const maxLeadershipTransfersPerTick = 1
 
 // considerLeadershipTransfer starts a leadership transfer if a better leader is ready, and reports whether one exists. Leadership
-// returns to a preferred server once both have been stable for timeouts.Settling, unless the election would wait for a slow disk.
+// returns to a preferred server after its probation, and no sooner than timeouts.Settling after the election, unless the next
+// would wait for a slow disk.
 func (r *Replica) considerLeadershipTransfer() (hasBetterLeader bool) {
 	p := r.proposer
 	voters := r.log.getLastConfiguration().Voters
@@ -29,7 +30,7 @@ func (r *Replica) considerLeadershipTransfer() (hasBetterLeader bool) {
 			continue
 		}
 		hasBetterLeader = true
-		isStable := min(r.executor.Links.GetStableDuration(server), r.executor.Process.Now-p.electedAt) >= timeouts.Settling &&
+		isStable := r.executor.Process.Now-p.electedAt >= timeouts.Settling && !r.executor.Links.IsOnProbation(server) &&
 			!r.executor.Links.IsCatchingUp(server)
 		isDue := isUrgent || isStable && r.executor.leadershipTransferBudget > 0 && r.estimatePromiseLatency(server) < timeouts.Stall
 		if r.isCaughtUp(m) && isDue {

@@ -196,6 +196,9 @@ func TestFramesPerCommitAtThePeak(t *testing.T) {
 	c.advance(hotTimeout / 10)
 	visibleP99 := findPercentile(c.visibleDelays, 99)
 	t.Logf("frames per commit: %s; visible after a p99 of %v", bench.FormatFrameCauses(perCommit), visibleP99)
+	if perCommit["batches_for_watches"] > 2 || perCommit["frames_sent"] > 19 || visibleP99 > 100*time.Millisecond {
+		t.Error("expected at most 2 frames for watches between servers, 19 frames in all, and a p99 of 100ms")
+	}
 	c.expectCommits(reassignments, 100*time.Millisecond)
 	c.expectCommits(views, 100*time.Millisecond)
 }
