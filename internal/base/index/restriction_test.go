@@ -33,7 +33,7 @@ func TestAllowedEntriesBelongToAllowedObjects(t *testing.T) {
 		}
 		definition := &wire.IndexDefinition{
 			Name: "x", Prefix: rapid.SampledFrom([]string{"", "s/", "s/1"}).Draw(t, "prefix"), PartitionCount: 2, EncodingVersion: lastEncoding,
-			Fields:     rapid.SampledFrom([][]string{{a}, {"b"}, {a, "b"}, {"b", a}, {"t:time", a}, {"r:ref", a}}).Draw(t, "fields"),
+			Fields:     rapid.SampledFrom([][]string{{a}, {"b"}, {a, "b"}, {"b", a}, {"t:time", a}, {"r:ref", "a"}}).Draw(t, "fields"),
 			Conditions: rapid.SampledFrom([][]string{nil, nil, {a + " = leeds"}, {a + " != leeds"}, {"a >= 7"}, {"b = leeds"}}).Draw(t, "conditions"),
 		}
 		x, err := Compile(&wire.CatalogIndex{Definition: definition})
