@@ -79,6 +79,7 @@ type Hub struct {
 	pendingListings []*listing          // includes all those with isPending
 
 	loadTable
+	subscriptionPacer
 	queries queryTable
 }
 
@@ -105,6 +106,9 @@ func (h *Hub) HandleRequest(client uint32, request *wire.WatchRequest) *wire.Fai
 	w := h.clients[client][request.Id]
 	if w == nil {
 		return wire.NewFailure(wire.Code_CODE_NOT_FOUND, "this connection has no watch %x", request.Id)
+	}
+	if w.queuedTargets != nil {
+		return nil
 	}
 	w.reportedPosition = min(max(w.reportedPosition, request.Position), w.position)
 	if !w.isLoaded && w.reloadPosition != 0 && request.LoadedPosition == w.reloadPosition {
@@ -145,29 +149,17 @@ func (h *Hub) OpenWatch(client uint32, request *wire.WatchRequest, plan *query.P
 		}
 	}
 	w.held = h.copyHeldObjects(request.Held)
-	targetsByShard := map[uint32][]target{}
-	isListed := map[target]bool{}
-	for _, t := range listTargets(request.Keys, request.Prefixes) {
-		if shard := h.findShard(t.text); !isListed[t] {
-			targetsByShard[shard], isListed[t] = append(targetsByShard[shard], t), true
-		}
-	}
-	w.parts = make([]part, 0, len(targetsByShard))
-	for _, shard := range slices.Sorted(maps.Keys(targetsByShard)) {
-		targets := targetsByShard[shard]
-		w.parts = append(w.parts, part{shard: shard, targets: targets, sequence: h.addTargets(shard, targets, w)})
-		for _, t := range targets {
-			if t.isPrefix {
-				h.openListing(t)
-			}
-		}
-	}
 	if h.clients[client] == nil {
 		h.clients[client] = map[uint64]*watcher{}
 	}
 	h.clients[client][w.id], h.watchers = w, append(h.watchers, w)
 	h.targetBytes += size
-	h.schedule(w)
+	if w.cursor != nil {
+		h.schedule(w)
+		return nil
+	}
+	w.queuedTargets, h.queuedWatchers = listTargets(request.Keys, request.Prefixes), append(h.queuedWatchers, w)
+	h.startQueuedWatchers()
 	return nil
 }
 
@@ -208,7 +200,7 @@ func (h *Hub) CloseClient(client uint32) {
 func (h *Hub) Tick() {
 	h.serveDue(len(h.due))
 	h.expireLoads()
-	h.queries.requestedCount = 0
+	h.queries.requestedCount, h.spentTargetCount = 0, max(h.spentTargetCount-targetsPerTick, 0)
 	clear(h.due)
 	h.due, h.servedCount, h.tickedAt = h.due[:0], 0, h.Process.Now
 	if len(h.watchers) == 0 {
@@ -216,8 +208,10 @@ func (h *Hub) Tick() {
 	}
 	if h.closedCount > 0 {
 		h.watchers, h.closedCount = slices.DeleteFunc(h.watchers, func(w *watcher) bool { return w.isClosed }), 0
+		h.queuedWatchers = slices.DeleteFunc(h.queuedWatchers, func(w *watcher) bool { return w.isClosed })
 	}
 	h.followLeaders()
+	h.startQueuedWatchers()
 	h.tickUpstreams()
 	h.startListings()
 	h.limitBacklogs()

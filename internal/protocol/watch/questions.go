@@ -20,8 +20,9 @@ const (
 
 const (
 	// A publisher starts no answer once those of one tick have cost maxAnswerCost. An answer costs its size in bytes.
-	maxAnswerCost   = 1 << 20
-	storageReadCost = 8 << 10
+	maxAnswerCost     = 1 << 20
+	storageReadCost   = 8 << 10
+	versionAnswerCost = maxAnswerCost / targetsPerTick
 	// maxUnreceivedAnswerBytes bounds the answers on their way to one session server, apart from the last.
 	maxUnreceivedAnswerBytes = 4 << 20
 )
@@ -131,7 +132,9 @@ func (p *Publisher) answerQuestion(number uint32, shard *publishedShard, q *ques
 	}
 	answer.AnsweredSequence = q.sequence
 	answerBytes := measureChange(answer)
-	p.answerCost += answerBytes
+	if p.answerCost += answerBytes; q.detail == VersionOnly {
+		p.answerCost += versionAnswerCost
+	}
 	p.links.RecordSent(&q.stream.answers, answerBytes)
 	q.isDone, q.stream.isUrgent = true, true
 	p.awaitCurrentTime(q.stream)

@@ -197,7 +197,7 @@ func (h *Hub) followLeader(number uint32) {
 	if u := shard.upstream; u != nil && (u.isClosed || u.server != leader || shard.routeEpoch != epoch) {
 		h.detachShard(number)
 	}
-	if shard.upstream != nil || leader == 0 || h.Process.Now < shard.retryAt {
+	if shard.upstream != nil || leader == 0 || h.Process.Now < shard.retryAt || !h.canSubscribe() {
 		return
 	}
 	if shard.upstream = h.findUpstream(leader); shard.upstream == nil {
@@ -214,6 +214,7 @@ func (h *Hub) followLeader(number uint32) {
 func (h *Hub) startGeneration(number uint32) {
 	shard := &h.shards[number]
 	targets := shard.listTargets()
+	h.spentTargetCount += len(targets)
 	for _, t := range targets {
 		if k := h.findKey(t); k != nil && k.state == keyDeparted {
 			continue

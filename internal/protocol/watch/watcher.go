@@ -41,12 +41,13 @@ type part struct {
 
 // watcher is the session server's end of one watch.
 type watcher struct {
-	client      uint32
-	id          uint64
-	parts       []part
-	targetBytes int
-	interval    time.Duration
-	cursor      *queryCursor // set for a live query, which has no parts, backlog or loads here
+	client        uint32
+	id            uint64
+	parts         []part
+	targetBytes   int
+	queuedTargets []target // replaces parts until the hub subscribes to them
+	interval      time.Duration
+	cursor        *queryCursor // set for a live query, which has no parts, backlog or loads here
 
 	backlog      []*change // in order of arrival, which for one key is the order of versions
 	backlogBytes int
@@ -220,6 +221,10 @@ func (h *Hub) checkProgress(w *watcher) *wire.Failure {
 	case w.cursor != nil && w.cursor.query.awaitsOnlyPages(h): // another server would have to load them too
 		if w.isConsistent {
 			w.cursor.minCut = max(w.cursor.minCut, w.cursor.query.cut)
+			h.sendFrame(w, &wire.WatchFrame{}, 0)
+		}
+	case w.cursor == nil && h.isShardPaced(shard):
+		if w.isConsistent {
 			h.sendFrame(w, &wire.WatchFrame{}, 0)
 		}
 	default:

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 	"github.com/dalmoor-freight/qgraph/internal/testing/mixedload"
 )
 
@@ -59,9 +58,8 @@ func measureSlowestCommitAfterKill(t *testing.T, boardCount int) (slowest time.D
 func TestResubscriptionsOfManyWatchersDoNotDelayCommits(t *testing.T) {
 	t.Parallel()
 	const boardCount, maxAddedDelay = 200, 200 * time.Millisecond
-	var violation error
-	if baseline, actual := measureSlowestCommitAfterKill(t, 1), measureSlowestCommitAfterKill(t, boardCount); actual > baseline+maxAddedDelay {
-		violation = fmt.Errorf("a commit took %v with %d boards, and %v with one; expected at most %v more", actual, boardCount, baseline, maxAddedDelay)
+	baseline, actual := measureSlowestCommitAfterKill(t, 1), measureSlowestCommitAfterKill(t, boardCount)
+	if t.Logf("a commit took %v with %d boards, and %v with one", actual, boardCount, baseline); actual > baseline+maxAddedDelay {
+		t.Errorf("expected at most %v more", maxAddedDelay)
 	}
-	knownbug.ExpectFailure(t, violation)
 }
