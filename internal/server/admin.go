@@ -17,6 +17,8 @@ func (s *Server) handleAdminRequest(ctx context.Context, request *wire.AdminRequ
 		return response, s.prepareCluster(request.Init)
 	case request.MergeLayout != nil:
 		return response, s.mergeLayoutDurably(ctx, request.MergeLayout)
+	case request.Fence != nil:
+		return response, s.saveFence(ctx, request.Fence)
 	case request.PrepareVersion != 0:
 		return response, s.prepareVersion(request.PrepareVersion)
 	case request.GetWallTime:

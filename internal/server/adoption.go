@@ -79,7 +79,7 @@ func (s *Server) waitForFirstStart(ctx context.Context) {
 	}
 }
 
-// mergeLayoutDurably handles AdminRequest.merge_layout. It returns once the identity file has layout's version.
+// mergeLayoutDurably handles AdminRequest.merge_layout. It returns once the identity file has layout's version and fence.
 func (s *Server) mergeLayoutDurably(ctx context.Context, layout *wire.Layout) *wire.Failure {
 	if failure := s.adoptLayout(layout, false); failure != nil {
 		return failure
@@ -90,7 +90,10 @@ func (s *Server) mergeLayoutDurably(ctx context.Context, layout *wire.Layout) *w
 	ctx, cancel := context.WithTimeout(ctx, adoptionTimeout)
 	defer cancel()
 	s.mergeLayoutOnceStarted(ctx, layout)
-	for s.directory.getIdentity().layout.Version < layout.Version {
+	isSaved := func(saved *wire.Layout) bool {
+		return saved.Version >= layout.Version && saved.Fence.GetTerm() >= layout.Fence.GetTerm()
+	}
+	for !isSaved(s.directory.getIdentity().layout) {
 		select {
 		case <-time.After(layoutPollInterval):
 		case <-ctx.Done():

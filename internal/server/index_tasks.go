@@ -128,7 +128,7 @@ func (s *Server) deleteExpiredObjects(ctx context.Context, builder indexbuilder.
 	}
 	hasBacklog := false
 	for _, x := range expiring {
-		if !s.GetLayout().IsRestoring() {
+		if !s.GetLayout().RefusesWrites() {
 			deletedCount, sweepErr := builder.DeleteExpired(ctx, x, now)
 			s.metrics.expiredObjects.Add(uint64(deletedCount))
 			err, hasBacklog = cmp.Or(err, sweepErr), hasBacklog || deletedCount >= builder.PageSize

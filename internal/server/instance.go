@@ -319,9 +319,9 @@ func (i *instance) SaveLayout(layout *wire.Layout) {
 	i.announcer.announceChange(previous, layout)
 	signal(i.layoutChanged)
 	i.stopIfRemoved(previous, layout)
-	if layout.IsRestoring() {
+	if layout.RefusesApplications() {
 		for _, session := range i.sessions {
-			session.evictIfBlockedByRestore()
+			session.evictIfBlocked()
 		}
 	}
 }

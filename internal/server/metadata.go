@@ -90,6 +90,9 @@ func (s *Server) checkMetadataAvailable() *wire.Failure {
 
 // checkMetadataChange is checkMetadataAvailable for a request that changes the metadata.
 func (s *Server) checkMetadataChange(condition *wire.MetadataCondition) *wire.Failure {
+	if layout := s.GetLayout(); layout.IsStandby() || layout.IsFenced() {
+		return wire.NewFailure(wire.Code_CODE_INVALID, "%s; send this change to the primary", layout.DescribeRefusal())
+	}
 	if failure := s.checkMetadataAvailable(); failure != nil || condition != nil {
 		return failure
 	}

@@ -26,7 +26,8 @@ type metrics struct {
 	slowClients         atomic.Uint64
 	erasedBeforeSeconds atomic.Uint64
 	expiredObjects      atomic.Uint64
-	indexWarnings       atomic.Pointer[map[string]string] // nil unless this server runs the index tasks
+	indexWarnings       atomic.Pointer[map[string]string]    // nil unless this server runs the index tasks
+	standbyProgress     atomic.Pointer[wire.StandbyProgress] // nil unless this server runs the tasks of a standby
 	queueRefusals       atomic.Uint64
 	unavailableRefusals atomic.Uint64
 	loopIterations      atomic.Uint64

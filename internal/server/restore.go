@@ -1,16 +1,16 @@
 package server
 
-// While the layout has an unfinished restore, a server answers only administrative requests and maintenance
-// sessions. Package backup describes the steps of a restore.
+// During a restore, in a standby and in a fenced cluster, a server answers only administrative requests and maintenance
+// sessions. Packages backup and standby describe the steps.
 
-// isBlockedByRestore reports whether the session's requests for data are refused.
-func (s *session) isBlockedByRestore() bool {
-	return s.instance != nil && !s.isMaintenance && s.instance.layout.Load().IsRestoring()
+// isBlocked reports whether the session's requests for data are refused.
+func (s *session) isBlocked() bool {
+	return s.instance != nil && !s.isMaintenance && s.instance.layout.Load().RefusesApplications()
 }
 
-// evictIfBlockedByRestore ends the session, with its watches and queued requests. It runs on the event loop.
-func (s *session) evictIfBlockedByRestore() {
-	if s.isBlockedByRestore() {
+// evictIfBlocked ends the session, with its watches and queued requests. It runs on the event loop.
+func (s *session) evictIfBlocked() {
+	if s.isBlocked() {
 		s.isEvicted = true
 		s.conn.Close()
 	}

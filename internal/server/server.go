@@ -244,6 +244,7 @@ func (s *Server) startServices(lifetime context.Context, stop <-chan struct{}) {
 	s.startIdempotencyCollector(ctx)
 	s.tasks.Go(func() { s.runIndexTasks(ctx) })
 	s.tasks.Go(func() { s.runTimeMarkers(ctx) })
+	s.tasks.Go(func() { s.runStandbyTasks(ctx) })
 	for _, service := range s.config.Services {
 		s.tasks.Go(func() {
 			if err := service(ctx, s); err != nil && ctx.Err() == nil {
@@ -323,6 +324,7 @@ func (s *Server) GetStatus(ctx context.Context) *wire.NodeStatus {
 	status.DirectoryVersion = s.directory.getIdentity().version
 	status.BinaryVersion, status.Release = wire.BinaryVersion, s.config.Release
 	s.metrics.addToStatus(status)
+	s.addClusterRoleToStatus(status)
 	maps.Copy(status.Counters, current.store.GetCounters())
 	return status
 }

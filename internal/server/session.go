@@ -54,7 +54,9 @@ func (s *session) run(ctx context.Context) error {
 		shardCount := welcome.ShardCount
 		s.conn.Attach(s.instance.poller, func(payload []byte) bool { return s.handlePayload(ctx, payload, shardCount) })
 	}
-	welcome.IsRestoring = s.isBlockedByRestore()
+	if welcome.IsRestoring = s.isBlocked(); welcome.IsRestoring {
+		welcome.Refusal = s.instance.layout.Load().DescribeRefusal()
+	}
 	welcome.IdempotencyPrefix = s.principal.GetIdempotencyPrefix()
 	welcome.CredentialLifetimeMs = s.credential.Load().GetLifetimeMs()
 	if !s.principal.Admin {
@@ -205,8 +207,8 @@ func (s *session) checkRequest(request *wire.Request, shardCount uint32) *wire.F
 		}
 	case s.instance == nil:
 		return wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "server %s has no cluster yet; run `qgraph init`", s.server.config.Name)
-	case s.isBlockedByRestore():
-		return wire.NewFailure(wire.Code_CODE_UNAVAILABLE, wire.UnfinishedRestoreMessage)
+	case s.isBlocked():
+		return wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "%s", s.instance.layout.Load().DescribeRefusal())
 	case s.instance.isRefusing.Load() && request.GetResolve() == nil:
 		return wire.NewFailure(wire.Code_CODE_RETRY, "server %s is stopping", s.server.config.Name)
 	default:
@@ -244,7 +246,7 @@ func (s *session) open() {
 		}
 		current.sessions[s.id] = s
 		current.node.OpenSession(s.id, identity)
-		s.evictIfBlockedByRestore()
+		s.evictIfBlocked()
 	}})
 }
 

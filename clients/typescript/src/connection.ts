@@ -273,6 +273,6 @@ function decodeWelcome(data: ArrayBuffer): wire.Welcome {
   if (welcome.failure) throw convertFailure(welcome.failure);
   if (welcome.clusterId === 0n) throw new QGraphError("unavailable", "the server belongs to no cluster yet");
   if (!welcome.hasAdvisoryLocks) throw new QGraphError("unavailable", "the server runs at cluster version 1; first upgrade every server to release b69ded6");
-  if (welcome.isRestoring) throw new QGraphError("unavailable", "the cluster has an unfinished restore");
+  if (welcome.isRestoring) throw new QGraphError("unavailable", welcome.refusal || "the cluster has an unfinished restore");
   return welcome;
 }

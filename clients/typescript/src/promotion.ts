@@ -18,12 +18,15 @@ export function isUnpromotedCopy(welcome: Welcome): boolean {
   return listAncestors(welcome).length > 0 && !isPromoted(welcome);
 }
 
-/** Reports whether the server's cluster has been promoted in place of the cluster with clusterId. */
-export function replaces(welcome: Welcome, clusterId: bigint): boolean {
-  return isPromoted(welcome) && welcome.replacedClusterIds.includes(clusterId);
+/**
+ * Reports whether the server's cluster has been promoted in place of the cluster with clusterId, which had term. Two clusters
+ * that have exchanged their roles list each other, and the higher term counts. A restored cluster has no term.
+ */
+export function replaces(welcome: Welcome, clusterId: bigint, term: bigint): boolean {
+  return isPromoted(welcome) && welcome.replacedClusterIds.includes(clusterId) && (welcome.term === 0n || welcome.term > term);
 }
 
 /** Reports whether a new client that finds the clusters of welcome and other uses that of welcome. */
 export function outranks(welcome: Welcome, other: Welcome): boolean {
-  return replaces(welcome, other.clusterId) || (isUnpromotedCopy(other) && listAncestors(other).includes(welcome.clusterId));
+  return replaces(welcome, other.clusterId, other.term) || (isUnpromotedCopy(other) && listAncestors(other).includes(welcome.clusterId));
 }

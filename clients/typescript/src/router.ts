@@ -43,6 +43,7 @@ export class Router {
   #lastCache: Cache | undefined;
   #connecting: Promise<Connection> | undefined;
   #clusterId = 0n;
+  #term = 0n;
   #previousSessionServer: Endpoint | undefined;
   #hasSearchFailed = false;
   #probeServerAllowedAtMs = 0;
@@ -243,14 +244,14 @@ export class Router {
     });
   }
 
-  /** Accepts the client's own cluster. If that is unreachable, it accepts one that was promoted in its place, at a configured URL. */
+  /** Accepts the client's own cluster. At a configured URL it also accepts its promoted standby or, if it is unreachable, its promoted copy. */
   async #dialEndpoint(endpoint: Endpoint, token: string): Promise<Connection> {
     this.#throwIfClosed();
     const connection = await Connection.open(endpoint, token, this.#options);
     const { clusterId } = connection.welcome;
     const expectedId = this.#clusterId || clusterId;
-    const isSuccessor = this.#seedUrls.includes(endpoint.url) && replaces(connection.welcome, expectedId);
-    if (clusterId === expectedId || (isSuccessor && this.#hasSearchFailed)) return connection;
+    const isSuccessor = this.#seedUrls.includes(endpoint.url) && replaces(connection.welcome, expectedId, this.#term);
+    if (clusterId === expectedId || (isSuccessor && (this.#hasSearchFailed || connection.welcome.term > 0n))) return connection;
     connection.close();
     throw newClusterChangedError(expectedId, clusterId);
   }
@@ -268,6 +269,7 @@ export class Router {
     else if (this.#lastCache) connection.cache.copyLocations(this.#lastCache);
     this.#lastCache = connection.cache;
     this.#clusterId = clusterId;
+    this.#term = connection.welcome.term;
     this.#hasSearchFailed = false;
     clearInterval(this.#rediscoveryTimer);
     this.#setDiscoveredUrls(connection, httpAddresses);

@@ -9,7 +9,7 @@ import (
 )
 
 // RegistryKey is the system object whose value is a wire.IndexRegistry.
-const RegistryKey = keyspace.SystemPrefix + "indexes"
+const RegistryKey = keyspace.IndexRegistryKey
 
 // CursorCount is the most ranges of one index that are built, or deleted, in parallel.
 const CursorCount = 16

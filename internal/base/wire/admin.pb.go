@@ -102,6 +102,8 @@ type AdminRequest struct {
 	PrepareVersion      uint32                 `protobuf:"varint,40,opt,name=prepare_version,json=prepareVersion,proto3" json:"prepare_version,omitempty"`               // durably rule out binaries below this cluster version for the data directory
 	Restore             *RestoreRequest        `protobuf:"bytes,41,opt,name=restore,proto3" json:"restore,omitempty"`                                                    // the response has the layout
 	Promote             *Promotion             `protobuf:"bytes,300,opt,name=promote,proto3" json:"promote,omitempty"`                                                   // from cluster version 3; the response has the layout
+	ChangeClusterRole   *ClusterRoleChange     `protobuf:"bytes,310,opt,name=change_cluster_role,json=changeClusterRole,proto3" json:"change_cluster_role,omitempty"`    // the response has the layout
+	Fence               *RemoteCluster         `protobuf:"bytes,311,opt,name=fence,proto3" json:"fence,omitempty"`                                                       // the receiver saves it in its layout, without a quorum
 	SetChangeRetention  *ChangeRetention       `protobuf:"bytes,170,opt,name=set_change_retention,json=setChangeRetention,proto3" json:"set_change_retention,omitempty"` // an empty one ends the retention; the response has the layout
 	// Modifies drain, undrain and set_change_retention. If set, the request changes only a layout with this
 	// operator_change_count, so that a delayed copy undoes no later request.
@@ -320,6 +322,20 @@ func (x *AdminRequest) GetRestore() *RestoreRequest {
 func (x *AdminRequest) GetPromote() *Promotion {
 	if x != nil {
 		return x.Promote
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetChangeClusterRole() *ClusterRoleChange {
+	if x != nil {
+		return x.ChangeClusterRole
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetFence() *RemoteCluster {
+	if x != nil {
+		return x.Fence
 	}
 	return nil
 }
@@ -1363,7 +1379,7 @@ var File_qgraph_wire_v1_admin_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1aqgraph/wire/v1/admin.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/function.proto\x1a\x1bqgraph/wire/v1/layout.proto\x1a\x1dqgraph/wire/v1/metadata.proto\"\xd4\f\n" +
+	"\x1aqgraph/wire/v1/admin.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/function.proto\x1a\x1bqgraph/wire/v1/layout.proto\x1a\x1dqgraph/wire/v1/metadata.proto\x1a\x1cqgraph/wire/v1/standby.proto\"\xde\r\n" +
 	"\fAdminRequest\x12*\n" +
 	"\x04init\x18\x01 \x01(\v2\x16.qgraph.wire.v1.LayoutR\x04init\x12N\n" +
 	"\x14exchange_revocations\x18< \x01(\v2\x1b.qgraph.wire.v1.RevocationsR\x13exchangeRevocations\x12M\n" +
@@ -1394,6 +1410,8 @@ const file_qgraph_wire_v1_admin_proto_rawDesc = "" +
 	"\x0fprepare_version\x18( \x01(\rR\x0eprepareVersion\x128\n" +
 	"\arestore\x18) \x01(\v2\x1e.qgraph.wire.v1.RestoreRequestR\arestore\x124\n" +
 	"\apromote\x18\xac\x02 \x01(\v2\x19.qgraph.wire.v1.PromotionR\apromote\x12R\n" +
+	"\x13change_cluster_role\x18\xb6\x02 \x01(\v2!.qgraph.wire.v1.ClusterRoleChangeR\x11changeClusterRole\x124\n" +
+	"\x05fence\x18\xb7\x02 \x01(\v2\x1d.qgraph.wire.v1.RemoteClusterR\x05fence\x12R\n" +
 	"\x14set_change_retention\x18\xaa\x01 \x01(\v2\x1f.qgraph.wire.v1.ChangeRetentionR\x12setChangeRetention\x128\n" +
 	"\x15expected_change_count\x18\xb5\x01 \x01(\x04H\x00R\x13expectedChangeCount\x88\x01\x01\x12@\n" +
 	"\fstart_digest\x18\x1a \x01(\v2\x1d.qgraph.wire.v1.DigestRequestR\vstartDigest\x12<\n" +
@@ -1554,12 +1572,14 @@ var file_qgraph_wire_v1_admin_proto_goTypes = []any{
 	(*MetadataCondition)(nil), // 21: qgraph.wire.v1.MetadataCondition
 	(*MetadataExchange)(nil),  // 22: qgraph.wire.v1.MetadataExchange
 	(*ServerInfo)(nil),        // 23: qgraph.wire.v1.ServerInfo
-	(*ChangeRetention)(nil),   // 24: qgraph.wire.v1.ChangeRetention
-	(*FunctionResponse)(nil),  // 25: qgraph.wire.v1.FunctionResponse
-	(*Metadata)(nil),          // 26: qgraph.wire.v1.Metadata
-	(*NodeStatus)(nil),        // 27: qgraph.wire.v1.NodeStatus
-	(*Role)(nil),              // 28: qgraph.wire.v1.Role
-	(*Ballot)(nil),            // 29: qgraph.wire.v1.Ballot
+	(*ClusterRoleChange)(nil), // 24: qgraph.wire.v1.ClusterRoleChange
+	(*RemoteCluster)(nil),     // 25: qgraph.wire.v1.RemoteCluster
+	(*ChangeRetention)(nil),   // 26: qgraph.wire.v1.ChangeRetention
+	(*FunctionResponse)(nil),  // 27: qgraph.wire.v1.FunctionResponse
+	(*Metadata)(nil),          // 28: qgraph.wire.v1.Metadata
+	(*NodeStatus)(nil),        // 29: qgraph.wire.v1.NodeStatus
+	(*Role)(nil),              // 30: qgraph.wire.v1.Role
+	(*Ballot)(nil),            // 31: qgraph.wire.v1.Ballot
 }
 var file_qgraph_wire_v1_admin_proto_depIdxs = []int32{
 	19, // 0: qgraph.wire.v1.AdminRequest.init:type_name -> qgraph.wire.v1.Layout
@@ -1574,33 +1594,35 @@ var file_qgraph_wire_v1_admin_proto_depIdxs = []int32{
 	19, // 9: qgraph.wire.v1.AdminRequest.merge_layout:type_name -> qgraph.wire.v1.Layout
 	5,  // 10: qgraph.wire.v1.AdminRequest.restore:type_name -> qgraph.wire.v1.RestoreRequest
 	6,  // 11: qgraph.wire.v1.AdminRequest.promote:type_name -> qgraph.wire.v1.Promotion
-	24, // 12: qgraph.wire.v1.AdminRequest.set_change_retention:type_name -> qgraph.wire.v1.ChangeRetention
-	10, // 13: qgraph.wire.v1.AdminRequest.start_digest:type_name -> qgraph.wire.v1.DigestRequest
-	10, // 14: qgraph.wire.v1.AdminRequest.get_digest:type_name -> qgraph.wire.v1.DigestRequest
-	19, // 15: qgraph.wire.v1.AdminResponse.layout:type_name -> qgraph.wire.v1.Layout
-	7,  // 16: qgraph.wire.v1.AdminResponse.revocations:type_name -> qgraph.wire.v1.Revocations
-	25, // 17: qgraph.wire.v1.AdminResponse.functions:type_name -> qgraph.wire.v1.FunctionResponse
-	26, // 18: qgraph.wire.v1.AdminResponse.metadata:type_name -> qgraph.wire.v1.Metadata
-	27, // 19: qgraph.wire.v1.AdminResponse.status:type_name -> qgraph.wire.v1.NodeStatus
-	4,  // 20: qgraph.wire.v1.AdminResponse.init_state:type_name -> qgraph.wire.v1.InitState
-	15, // 21: qgraph.wire.v1.AdminResponse.declared_addresses:type_name -> qgraph.wire.v1.AdminResponse.DeclaredAddressesEntry
-	3,  // 22: qgraph.wire.v1.AdminResponse.rebalancing:type_name -> qgraph.wire.v1.RebalancingStatus
-	16, // 23: qgraph.wire.v1.AdminResponse.shard_bytes:type_name -> qgraph.wire.v1.AdminResponse.ShardBytesEntry
-	14, // 24: qgraph.wire.v1.AdminResponse.forget_state:type_name -> qgraph.wire.v1.ForgetState
-	11, // 25: qgraph.wire.v1.AdminResponse.digest:type_name -> qgraph.wire.v1.Digest
-	0,  // 26: qgraph.wire.v1.RestoreRequest.step:type_name -> qgraph.wire.v1.RestoreStep
-	17, // 27: qgraph.wire.v1.Revocations.generations:type_name -> qgraph.wire.v1.Revocations.GenerationsEntry
-	18, // 28: qgraph.wire.v1.Revocations.reservations:type_name -> qgraph.wire.v1.Revocations.ReservationsEntry
-	28, // 29: qgraph.wire.v1.RoleChange.role:type_name -> qgraph.wire.v1.Role
-	12, // 30: qgraph.wire.v1.Digest.items:type_name -> qgraph.wire.v1.ItemDigest
-	29, // 31: qgraph.wire.v1.ForgetProposal.ballot:type_name -> qgraph.wire.v1.Ballot
-	29, // 32: qgraph.wire.v1.ForgetState.promise:type_name -> qgraph.wire.v1.Ballot
-	13, // 33: qgraph.wire.v1.ForgetState.accepted:type_name -> qgraph.wire.v1.ForgetProposal
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	24, // 12: qgraph.wire.v1.AdminRequest.change_cluster_role:type_name -> qgraph.wire.v1.ClusterRoleChange
+	25, // 13: qgraph.wire.v1.AdminRequest.fence:type_name -> qgraph.wire.v1.RemoteCluster
+	26, // 14: qgraph.wire.v1.AdminRequest.set_change_retention:type_name -> qgraph.wire.v1.ChangeRetention
+	10, // 15: qgraph.wire.v1.AdminRequest.start_digest:type_name -> qgraph.wire.v1.DigestRequest
+	10, // 16: qgraph.wire.v1.AdminRequest.get_digest:type_name -> qgraph.wire.v1.DigestRequest
+	19, // 17: qgraph.wire.v1.AdminResponse.layout:type_name -> qgraph.wire.v1.Layout
+	7,  // 18: qgraph.wire.v1.AdminResponse.revocations:type_name -> qgraph.wire.v1.Revocations
+	27, // 19: qgraph.wire.v1.AdminResponse.functions:type_name -> qgraph.wire.v1.FunctionResponse
+	28, // 20: qgraph.wire.v1.AdminResponse.metadata:type_name -> qgraph.wire.v1.Metadata
+	29, // 21: qgraph.wire.v1.AdminResponse.status:type_name -> qgraph.wire.v1.NodeStatus
+	4,  // 22: qgraph.wire.v1.AdminResponse.init_state:type_name -> qgraph.wire.v1.InitState
+	15, // 23: qgraph.wire.v1.AdminResponse.declared_addresses:type_name -> qgraph.wire.v1.AdminResponse.DeclaredAddressesEntry
+	3,  // 24: qgraph.wire.v1.AdminResponse.rebalancing:type_name -> qgraph.wire.v1.RebalancingStatus
+	16, // 25: qgraph.wire.v1.AdminResponse.shard_bytes:type_name -> qgraph.wire.v1.AdminResponse.ShardBytesEntry
+	14, // 26: qgraph.wire.v1.AdminResponse.forget_state:type_name -> qgraph.wire.v1.ForgetState
+	11, // 27: qgraph.wire.v1.AdminResponse.digest:type_name -> qgraph.wire.v1.Digest
+	0,  // 28: qgraph.wire.v1.RestoreRequest.step:type_name -> qgraph.wire.v1.RestoreStep
+	17, // 29: qgraph.wire.v1.Revocations.generations:type_name -> qgraph.wire.v1.Revocations.GenerationsEntry
+	18, // 30: qgraph.wire.v1.Revocations.reservations:type_name -> qgraph.wire.v1.Revocations.ReservationsEntry
+	30, // 31: qgraph.wire.v1.RoleChange.role:type_name -> qgraph.wire.v1.Role
+	12, // 32: qgraph.wire.v1.Digest.items:type_name -> qgraph.wire.v1.ItemDigest
+	31, // 33: qgraph.wire.v1.ForgetProposal.ballot:type_name -> qgraph.wire.v1.Ballot
+	31, // 34: qgraph.wire.v1.ForgetState.promise:type_name -> qgraph.wire.v1.Ballot
+	13, // 35: qgraph.wire.v1.ForgetState.accepted:type_name -> qgraph.wire.v1.ForgetProposal
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_admin_proto_init() }
@@ -1611,6 +1633,7 @@ func file_qgraph_wire_v1_admin_proto_init() {
 	file_qgraph_wire_v1_function_proto_init()
 	file_qgraph_wire_v1_layout_proto_init()
 	file_qgraph_wire_v1_metadata_proto_init()
+	file_qgraph_wire_v1_standby_proto_init()
 	file_qgraph_wire_v1_admin_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

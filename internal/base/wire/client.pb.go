@@ -243,7 +243,10 @@ type Welcome struct {
 	// A client of a replaced cluster may move to this one.
 	ReplacedClusterIds []uint64 `protobuf:"fixed64,41,rep,packed,name=replaced_cluster_ids,json=replacedClusterIds,proto3" json:"replaced_cluster_ids,omitempty"`
 	CopiedClusterIds   []uint64 `protobuf:"fixed64,300,rep,packed,name=copied_cluster_ids,json=copiedClusterIds,proto3" json:"copied_cluster_ids,omitempty"`
-	IsRestoring        bool     `protobuf:"varint,42,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"` // a restore is unfinished, so this session gets answers only to AdminRequest
+	// A restore is unfinished, or the cluster is a standby or fenced, so this session gets answers only to AdminRequest.
+	IsRestoring bool   `protobuf:"varint,42,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"`
+	Refusal     string `protobuf:"bytes,310,opt,name=refusal,proto3" json:"refusal,omitempty"` // with is_restoring: which of those it is
+	Term        uint64 `protobuf:"varint,311,opt,name=term,proto3" json:"term,omitempty"`      // see ClusterRole
 	// For PeerHello.target_server 0: the latest known addresses, by server ID. The sender's own is set only if declared.
 	ServerAddresses          map[uint32]string `protobuf:"bytes,43,rep,name=server_addresses,json=serverAddresses,proto3" json:"server_addresses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	HasAdvisoryLocks         bool              `protobuf:"varint,44,opt,name=has_advisory_locks,json=hasAdvisoryLocks,proto3" json:"has_advisory_locks,omitempty"`                           // false only from a server at cluster version 1, which a client refuses
@@ -355,6 +358,20 @@ func (x *Welcome) GetIsRestoring() bool {
 		return x.IsRestoring
 	}
 	return false
+}
+
+func (x *Welcome) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
+func (x *Welcome) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 func (x *Welcome) GetServerAddresses() map[uint32]string {
@@ -1960,7 +1977,7 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12#\n" +
 	"\rtarget_server\x18\x05 \x01(\rR\ftargetServer\x12%\n" +
 	"\x0ebinary_version\x18( \x01(\rR\rbinaryVersion\x12.\n" +
-	"\x13is_address_declared\x18) \x01(\bR\x11isAddressDeclared\"\xdc\x06\n" +
+	"\x13is_address_declared\x18) \x01(\bR\x11isAddressDeclared\"\x8c\a\n" +
 	"\aWelcome\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x121\n" +
 	"\afailure\x18\x02 \x01(\v2\x17.qgraph.wire.v1.FailureR\afailure\x12\x1d\n" +
@@ -1973,7 +1990,9 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\x0ebinary_version\x18( \x01(\rR\rbinaryVersion\x120\n" +
 	"\x14replaced_cluster_ids\x18) \x03(\x06R\x12replacedClusterIds\x12-\n" +
 	"\x12copied_cluster_ids\x18\xac\x02 \x03(\x06R\x10copiedClusterIds\x12!\n" +
-	"\fis_restoring\x18* \x01(\bR\visRestoring\x12W\n" +
+	"\fis_restoring\x18* \x01(\bR\visRestoring\x12\x19\n" +
+	"\arefusal\x18\xb6\x02 \x01(\tR\arefusal\x12\x13\n" +
+	"\x04term\x18\xb7\x02 \x01(\x04R\x04term\x12W\n" +
 	"\x10server_addresses\x18+ \x03(\v2,.qgraph.wire.v1.Welcome.ServerAddressesEntryR\x0fserverAddresses\x12,\n" +
 	"\x12has_advisory_locks\x18, \x01(\bR\x10hasAdvisoryLocks\x12=\n" +
 	"\x1bis_unhealthy_session_server\x18\f \x01(\bR\x18isUnhealthySessionServer\x12%\n" +

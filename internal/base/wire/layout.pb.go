@@ -22,15 +22,17 @@ const (
 )
 
 // Layout is the server directory and the desired placement. Servers pass it to each other; the
-// higher version wins, except that the forgotten sets are united.
+// higher version wins, except that the forgotten sets are united, and the higher fence stays.
 type Layout struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId          uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"` // also the epoch of every version
 	Version            uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Restore            *Restore               `protobuf:"bytes,40,opt,name=restore,proto3" json:"restore,omitempty"`                                                            // the last restore into this cluster, if any
 	AncestorClusterIds []uint64               `protobuf:"fixed64,41,rep,packed,name=ancestor_cluster_ids,json=ancestorClusterIds,proto3" json:"ancestor_cluster_ids,omitempty"` // the cluster whose backup was restored, and then its ancestors
-	FaultTolerance     uint32                 `protobuf:"varint,3,opt,name=fault_tolerance,json=faultTolerance,proto3" json:"fault_tolerance,omitempty"`                        // F: a replica set has 2F+1 servers
-	Servers            []*ServerInfo          `protobuf:"bytes,4,rep,name=servers,proto3" json:"servers,omitempty"`                                                             // ascending by id; an id is positive and never reused
+	ClusterRole        *ClusterRole           `protobuf:"bytes,310,opt,name=cluster_role,json=clusterRole,proto3" json:"cluster_role,omitempty"`
+	Fence              *RemoteCluster         `protobuf:"bytes,311,opt,name=fence,proto3" json:"fence,omitempty"`                                        // a cluster that was promoted in place of this one; it applies while its term is the higher
+	FaultTolerance     uint32                 `protobuf:"varint,3,opt,name=fault_tolerance,json=faultTolerance,proto3" json:"fault_tolerance,omitempty"` // F: a replica set has 2F+1 servers
+	Servers            []*ServerInfo          `protobuf:"bytes,4,rep,name=servers,proto3" json:"servers,omitempty"`                                      // ascending by id; an id is positive and never reused
 	Shards             []*ReplicaSet          `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
 	Forgotten          []uint32               `protobuf:"varint,6,rep,packed,name=forgotten,proto3" json:"forgotten,omitempty"`                      // ascending
 	LastServerId       uint32                 `protobuf:"varint,7,opt,name=last_server_id,json=lastServerId,proto3" json:"last_server_id,omitempty"` // the highest id ever assigned, if a server has been removed
@@ -103,6 +105,20 @@ func (x *Layout) GetRestore() *Restore {
 func (x *Layout) GetAncestorClusterIds() []uint64 {
 	if x != nil {
 		return x.AncestorClusterIds
+	}
+	return nil
+}
+
+func (x *Layout) GetClusterRole() *ClusterRole {
+	if x != nil {
+		return x.ClusterRole
+	}
+	return nil
+}
+
+func (x *Layout) GetFence() *RemoteCluster {
+	if x != nil {
+		return x.Fence
 	}
 	return nil
 }
@@ -870,6 +886,7 @@ type NodeStatus struct {
 	PrincipalLoads      []*PrincipalLoad  `protobuf:"bytes,120,rep,name=principal_loads,json=principalLoads,proto3" json:"principal_loads,omitempty"`                                                                        // the highest of this server's clients
 	Consumers           []*Consumer       `protobuf:"bytes,170,rep,name=consumers,proto3" json:"consumers,omitempty"`                                                                                                        // of the change feed, if this server leads their shard
 	IndexWarnings       map[string]string `protobuf:"bytes,171,rep,name=index_warnings,json=indexWarnings,proto3" json:"index_warnings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // IndexStatus.warning by name, if this server leads the registry's shard
+	StandbyProgress     *StandbyProgress  `protobuf:"bytes,310,opt,name=standby_progress,json=standbyProgress,proto3" json:"standby_progress,omitempty"`                                                                     // in a standby, if this server leads that object's shard
 	Conflicts           []*KeyConflict    `protobuf:"bytes,180,rep,name=conflicts,proto3" json:"conflicts,omitempty"`                                                                                                        // the worst of this server's clients
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -1062,6 +1079,13 @@ func (x *NodeStatus) GetConsumers() []*Consumer {
 func (x *NodeStatus) GetIndexWarnings() map[string]string {
 	if x != nil {
 		return x.IndexWarnings
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetStandbyProgress() *StandbyProgress {
+	if x != nil {
+		return x.StandbyProgress
 	}
 	return nil
 }
@@ -1513,13 +1537,15 @@ var File_qgraph_wire_v1_layout_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\n" +
-	"\x1bqgraph/wire/v1/layout.proto\x12\x0eqgraph.wire.v1\x1a\x19qgraph/wire/v1/feed.proto\"\xaa\x06\n" +
+	"\x1bqgraph/wire/v1/layout.proto\x12\x0eqgraph.wire.v1\x1a\x19qgraph/wire/v1/feed.proto\x1a\x1cqgraph/wire/v1/standby.proto\"\xa1\a\n" +
 	"\x06Layout\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x121\n" +
 	"\arestore\x18( \x01(\v2\x17.qgraph.wire.v1.RestoreR\arestore\x120\n" +
-	"\x14ancestor_cluster_ids\x18) \x03(\x06R\x12ancestorClusterIds\x12'\n" +
+	"\x14ancestor_cluster_ids\x18) \x03(\x06R\x12ancestorClusterIds\x12?\n" +
+	"\fcluster_role\x18\xb6\x02 \x01(\v2\x1b.qgraph.wire.v1.ClusterRoleR\vclusterRole\x124\n" +
+	"\x05fence\x18\xb7\x02 \x01(\v2\x1d.qgraph.wire.v1.RemoteClusterR\x05fence\x12'\n" +
 	"\x0ffault_tolerance\x18\x03 \x01(\rR\x0efaultTolerance\x124\n" +
 	"\aservers\x18\x04 \x03(\v2\x1a.qgraph.wire.v1.ServerInfoR\aservers\x122\n" +
 	"\x06shards\x18\x05 \x03(\v2\x1a.qgraph.wire.v1.ReplicaSetR\x06shards\x12\x1c\n" +
@@ -1584,7 +1610,7 @@ const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\boutgoing\x18\x02 \x03(\v2\x15.qgraph.wire.v1.VoterR\boutgoing\"@\n" +
 	"\x06Ballot\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\xce\v\n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\x9b\f\n" +
 	"\n" +
 	"NodeStatus\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12%\n" +
@@ -1610,7 +1636,8 @@ const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\x15commit_latency_counts\x18( \x03(\x04R\x13commitLatencyCounts\x12F\n" +
 	"\x0fprincipal_loads\x18x \x03(\v2\x1d.qgraph.wire.v1.PrincipalLoadR\x0eprincipalLoads\x127\n" +
 	"\tconsumers\x18\xaa\x01 \x03(\v2\x18.qgraph.wire.v1.ConsumerR\tconsumers\x12U\n" +
-	"\x0eindex_warnings\x18\xab\x01 \x03(\v2-.qgraph.wire.v1.NodeStatus.IndexWarningsEntryR\rindexWarnings\x12:\n" +
+	"\x0eindex_warnings\x18\xab\x01 \x03(\v2-.qgraph.wire.v1.NodeStatus.IndexWarningsEntryR\rindexWarnings\x12K\n" +
+	"\x10standby_progress\x18\xb6\x02 \x01(\v2\x1f.qgraph.wire.v1.StandbyProgressR\x0fstandbyProgress\x12:\n" +
 	"\tconflicts\x18\xb4\x01 \x03(\v2\x1b.qgraph.wire.v1.KeyConflictR\tconflicts\x1aA\n" +
 	"\x13LastBatchTimesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
@@ -1707,35 +1734,41 @@ var file_qgraph_wire_v1_layout_proto_goTypes = []any{
 	nil,                     // 17: qgraph.wire.v1.NodeStatus.CountersEntry
 	nil,                     // 18: qgraph.wire.v1.NodeStatus.GaugesEntry
 	nil,                     // 19: qgraph.wire.v1.NodeStatus.IndexWarningsEntry
-	(*Consumer)(nil),        // 20: qgraph.wire.v1.Consumer
+	(*ClusterRole)(nil),     // 20: qgraph.wire.v1.ClusterRole
+	(*RemoteCluster)(nil),   // 21: qgraph.wire.v1.RemoteCluster
+	(*Consumer)(nil),        // 22: qgraph.wire.v1.Consumer
+	(*StandbyProgress)(nil), // 23: qgraph.wire.v1.StandbyProgress
 }
 var file_qgraph_wire_v1_layout_proto_depIdxs = []int32{
 	4,  // 0: qgraph.wire.v1.Layout.restore:type_name -> qgraph.wire.v1.Restore
-	3,  // 1: qgraph.wire.v1.Layout.servers:type_name -> qgraph.wire.v1.ServerInfo
-	5,  // 2: qgraph.wire.v1.Layout.shards:type_name -> qgraph.wire.v1.ReplicaSet
-	6,  // 3: qgraph.wire.v1.Layout.plan:type_name -> qgraph.wire.v1.Plan
-	7,  // 4: qgraph.wire.v1.Layout.outages:type_name -> qgraph.wire.v1.Outage
-	1,  // 5: qgraph.wire.v1.Layout.roles:type_name -> qgraph.wire.v1.Role
-	2,  // 6: qgraph.wire.v1.Layout.change_retention:type_name -> qgraph.wire.v1.ChangeRetention
-	5,  // 7: qgraph.wire.v1.Plan.shards:type_name -> qgraph.wire.v1.ReplicaSet
-	8,  // 8: qgraph.wire.v1.Configuration.voters:type_name -> qgraph.wire.v1.Voter
-	8,  // 9: qgraph.wire.v1.Configuration.outgoing:type_name -> qgraph.wire.v1.Voter
-	14, // 10: qgraph.wire.v1.NodeStatus.replicas:type_name -> qgraph.wire.v1.ReplicaStatus
-	16, // 11: qgraph.wire.v1.NodeStatus.last_batch_times:type_name -> qgraph.wire.v1.NodeStatus.LastBatchTimesEntry
-	15, // 12: qgraph.wire.v1.NodeStatus.pending_attempts:type_name -> qgraph.wire.v1.PendingAttempt
-	17, // 13: qgraph.wire.v1.NodeStatus.counters:type_name -> qgraph.wire.v1.NodeStatus.CountersEntry
-	18, // 14: qgraph.wire.v1.NodeStatus.gauges:type_name -> qgraph.wire.v1.NodeStatus.GaugesEntry
-	13, // 15: qgraph.wire.v1.NodeStatus.principal_loads:type_name -> qgraph.wire.v1.PrincipalLoad
-	20, // 16: qgraph.wire.v1.NodeStatus.consumers:type_name -> qgraph.wire.v1.Consumer
-	19, // 17: qgraph.wire.v1.NodeStatus.index_warnings:type_name -> qgraph.wire.v1.NodeStatus.IndexWarningsEntry
-	12, // 18: qgraph.wire.v1.NodeStatus.conflicts:type_name -> qgraph.wire.v1.KeyConflict
-	9,  // 19: qgraph.wire.v1.ReplicaStatus.configuration:type_name -> qgraph.wire.v1.Configuration
-	10, // 20: qgraph.wire.v1.ReplicaStatus.last_ballot:type_name -> qgraph.wire.v1.Ballot
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	20, // 1: qgraph.wire.v1.Layout.cluster_role:type_name -> qgraph.wire.v1.ClusterRole
+	21, // 2: qgraph.wire.v1.Layout.fence:type_name -> qgraph.wire.v1.RemoteCluster
+	3,  // 3: qgraph.wire.v1.Layout.servers:type_name -> qgraph.wire.v1.ServerInfo
+	5,  // 4: qgraph.wire.v1.Layout.shards:type_name -> qgraph.wire.v1.ReplicaSet
+	6,  // 5: qgraph.wire.v1.Layout.plan:type_name -> qgraph.wire.v1.Plan
+	7,  // 6: qgraph.wire.v1.Layout.outages:type_name -> qgraph.wire.v1.Outage
+	1,  // 7: qgraph.wire.v1.Layout.roles:type_name -> qgraph.wire.v1.Role
+	2,  // 8: qgraph.wire.v1.Layout.change_retention:type_name -> qgraph.wire.v1.ChangeRetention
+	5,  // 9: qgraph.wire.v1.Plan.shards:type_name -> qgraph.wire.v1.ReplicaSet
+	8,  // 10: qgraph.wire.v1.Configuration.voters:type_name -> qgraph.wire.v1.Voter
+	8,  // 11: qgraph.wire.v1.Configuration.outgoing:type_name -> qgraph.wire.v1.Voter
+	14, // 12: qgraph.wire.v1.NodeStatus.replicas:type_name -> qgraph.wire.v1.ReplicaStatus
+	16, // 13: qgraph.wire.v1.NodeStatus.last_batch_times:type_name -> qgraph.wire.v1.NodeStatus.LastBatchTimesEntry
+	15, // 14: qgraph.wire.v1.NodeStatus.pending_attempts:type_name -> qgraph.wire.v1.PendingAttempt
+	17, // 15: qgraph.wire.v1.NodeStatus.counters:type_name -> qgraph.wire.v1.NodeStatus.CountersEntry
+	18, // 16: qgraph.wire.v1.NodeStatus.gauges:type_name -> qgraph.wire.v1.NodeStatus.GaugesEntry
+	13, // 17: qgraph.wire.v1.NodeStatus.principal_loads:type_name -> qgraph.wire.v1.PrincipalLoad
+	22, // 18: qgraph.wire.v1.NodeStatus.consumers:type_name -> qgraph.wire.v1.Consumer
+	19, // 19: qgraph.wire.v1.NodeStatus.index_warnings:type_name -> qgraph.wire.v1.NodeStatus.IndexWarningsEntry
+	23, // 20: qgraph.wire.v1.NodeStatus.standby_progress:type_name -> qgraph.wire.v1.StandbyProgress
+	12, // 21: qgraph.wire.v1.NodeStatus.conflicts:type_name -> qgraph.wire.v1.KeyConflict
+	9,  // 22: qgraph.wire.v1.ReplicaStatus.configuration:type_name -> qgraph.wire.v1.Configuration
+	10, // 23: qgraph.wire.v1.ReplicaStatus.last_ballot:type_name -> qgraph.wire.v1.Ballot
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_layout_proto_init() }
@@ -1744,6 +1777,7 @@ func file_qgraph_wire_v1_layout_proto_init() {
 		return
 	}
 	file_qgraph_wire_v1_feed_proto_init()
+	file_qgraph_wire_v1_standby_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

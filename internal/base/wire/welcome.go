@@ -4,7 +4,7 @@ package wire
 func (l *Layout) NewWelcome(server uint32) *Welcome {
 	welcome := &Welcome{
 		ClusterId: l.ClusterId, ShardCount: uint32(len(l.Shards)), Server: server,
-		BinaryVersion: BinaryVersion, ClusterVersion: l.ClusterVersion, HasAdvisoryLocks: true,
+		BinaryVersion: BinaryVersion, ClusterVersion: l.ClusterVersion, HasAdvisoryLocks: true, Term: l.ClusterRole.GetTerm(),
 	}
 	if l.IsUnpromotedCopy() {
 		welcome.CopiedClusterIds = l.AncestorClusterIds

@@ -30,6 +30,7 @@ type Connection struct {
 	sessionServer      txn.SessionServer
 	server             uint32 // its ID, or 0 if the server does not tell
 	ancestorClusterIDs []uint64
+	term               uint64
 	binaryVersion      wire.ClusterVersion
 
 	// Guarded by pool.mutex, which is locked before mutex.
@@ -82,7 +83,7 @@ func (c *Connection) HandleWelcome(welcome *wire.Welcome, duration time.Duration
 		return
 	}
 	c.state, c.server, c.ancestorClusterIDs = stateOpen, welcome.Server, welcome.ListAncestors()
-	c.binaryVersion = welcome.BinaryVersion
+	c.binaryVersion, c.term = welcome.BinaryVersion, welcome.Term
 	cacheBytes := p.config.CacheBytes
 	if c.IsDirect() {
 		cacheBytes = 0

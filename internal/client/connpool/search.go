@@ -2,7 +2,6 @@ package connpool
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -166,7 +165,7 @@ func (p *Pool) cancelSearchDialsLocked() {
 }
 
 func (p *Pool) handleDialFailureLocked(cause error) {
-	if s := p.search; !isDenied(s.err) && !errors.Is(s.err, errRestoring) {
+	if s := p.search; !isDenied(s.err) && !isRefusal(s.err) {
 		s.err = cause
 	}
 	p.advanceSearchLocked()

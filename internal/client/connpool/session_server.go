@@ -25,7 +25,7 @@ type sessionServerState struct {
 	failedSearch        *search // the last one, if it found no server for a disconnected client
 	sessionServerSearch *search // the last one that succeeded
 
-	clusterID          uint64
+	clusterID, term    uint64
 	ancestorClusterIDs []uint64
 	discovered         []string
 	isRediscoveryDue   bool   // see scheduleRediscoveryLocked
@@ -172,7 +172,7 @@ func (p *Pool) handleSearchResultLocked(c *Connection, welcome *wire.Welcome) {
 func (p *Pool) adoptStandbyLocked() {
 	c := p.standby
 	p.standby, p.lastAddress, p.reporterAddress = nil, c.address, ""
-	p.clusterID, p.ancestorClusterIDs = c.sessionServer.ClusterID, c.ancestorClusterIDs
+	p.clusterID, p.term, p.ancestorClusterIDs = c.sessionServer.ClusterID, c.term, c.ancestorClusterIDs
 	p.adoptedAt, p.isSessionServerRejected = p.environment.GetMonotonicTime(), false
 	p.nextSearchAt, p.searchDelay = 0, 0
 	if previous := p.sessionServer.Swap(c); previous != nil {

@@ -1,6 +1,7 @@
 package connpool
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -13,13 +14,24 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/net/transport"
 )
 
-var errRestoring = errors.New(wire.UnfinishedRestoreMessage)
+// refusalError says why a cluster serves no application: it has an unfinished restore, or is a standby or fenced.
+type refusalError string
+
+func (e refusalError) Error() string { return string(e) }
+
+func isRefusal(err error) bool {
+	_, found := errors.AsType[refusalError](err)
+	return found
+}
 
 // dialTarget says which servers a dial accepts.
 type dialTarget struct {
 	clusterID uint64 // 0 accepts any cluster, provided that the configured addresses lead to no other
 	// successorAddresses are the addresses at which a cluster that was promoted in place of clusterID is accepted too.
-	successorAddresses            []string
+	successorAddresses []string
+	term               uint64 // of clusterID, when the client last saw it
+	// acceptsRestoredSuccessor is set once a whole search has found no server of clusterID. A restored cluster does not fence that.
+	acceptsRestoredSuccessor      bool
 	rejectsUnhealthySessionServer bool
 	excludedServer                uint32 // the ID of the server that the client is leaving, or 0
 	isDirect                      bool   // see Connection.IsDirect
@@ -31,8 +43,8 @@ func (p *Pool) newDialTargetLocked(leaving *Connection) dialTarget {
 	target := dialTarget{clusterID: p.clusterID}
 	if p.config.ClusterID != 0 {
 		target.clusterID = p.config.ClusterID
-	} else if p.failedSearch != nil { // a whole search has found no server of the client's own cluster
-		target.successorAddresses = p.config.Addresses
+	} else if leaving == nil || leaving.level == accrual.Failed {
+		target.successorAddresses, target.term, target.acceptsRestoredSuccessor = p.config.Addresses, p.term, p.failedSearch != nil
 	}
 	if leaving != nil {
 		target.rejectsUnhealthySessionServer = leaving.level != accrual.Failed // a session server that answers is left only for a healthy one
@@ -52,18 +64,19 @@ func (c *Connection) CheckSameCluster(welcome *wire.Welcome) error {
 }
 
 func (t dialTarget) checkWelcome(address string, welcome *wire.Welcome) error {
-	isSuccessor := slices.Contains(t.successorAddresses, address) && welcome.Replaces(t.clusterID)
+	isSuccessor := slices.Contains(t.successorAddresses, address) && welcome.Replaces(t.clusterID, t.term) &&
+		(welcome.Term != 0 || t.acceptsRestoredSuccessor)
 	switch {
 	case welcome.ClusterId == 0 || welcome.ShardCount == 0:
 		return fmt.Errorf("server %s has no cluster yet; run qgraph init", address)
+	case welcome.IsRestoring:
+		return refusalError(cmp.Or(welcome.Refusal, wire.UnfinishedRestoreMessage))
 	case welcome.ClusterId != t.clusterID && welcome.IsUnpromotedCopy() && slices.Contains(welcome.ListAncestors(), t.clusterID):
 		return fmt.Errorf("server %s belongs to a copy of cluster %016x that is not promoted", address, t.clusterID)
 	case t.clusterID != 0 && welcome.ClusterId != t.clusterID && !isSuccessor:
 		return transport.NewWrongClusterError(address, welcome.ClusterId, t.clusterID)
-	case welcome.Server != 0 && welcome.Server == t.excludedServer:
+	case welcome.Server != 0 && welcome.Server == t.excludedServer && !isSuccessor:
 		return fmt.Errorf("%s leads to the server that the client is leaving", address)
-	case welcome.IsRestoring:
-		return errRestoring
 	case welcome.IsUnhealthySessionServer && t.rejectsUnhealthySessionServer:
 		return fmt.Errorf("server %s is isolated, has a high latency or is stopping", address)
 	}
@@ -90,8 +103,8 @@ func convertDialError(err error) error {
 	switch {
 	case isDenied(err):
 		return fmt.Errorf("%w: %w", txn.ErrPermissionDenied, err)
-	case errors.Is(err, errRestoring):
-		return fmt.Errorf("%w: %w", txn.ErrUnavailable, errRestoring)
+	case isRefusal(err):
+		return fmt.Errorf("%w: %w", txn.ErrUnavailable, err)
 	}
 	// The cause is not wrapped: a handshake's timeout must not match the error of a caller's context.
 	return fmt.Errorf("%w: no server is reachable: %s", txn.ErrUnavailable, err.Error())

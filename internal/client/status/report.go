@@ -31,6 +31,7 @@ type Report struct {
 	ClusterVersion uint32            `json:"cluster_version"`
 	Restoring      bool              `json:"restoring"`         // a restore is unfinished, so applications are refused
 	CopyOf         string            `json:"copy_of,omitempty"` // the ID of the cluster whose backup was restored, until a promotion
+	Role           ClusterRole       `json:"role"`
 	FaultTolerance uint32            `json:"fault_tolerance"`
 	Ready          bool              `json:"ready"` // every shard has a leader and every server is ready
 	Summary        Summary           `json:"summary"`
@@ -104,6 +105,7 @@ func Aggregate(layout *wire.Layout, answers map[uint32]Answer) *Report {
 		LayoutVersion:  layout.Version,
 		ClusterVersion: max(layout.ClusterVersion, wire.Version1),
 		Restoring:      layout.IsRestoring(),
+		Role:           summarizeRole(layout, answers),
 		FaultTolerance: layout.FaultTolerance,
 		HotKeys:        []string{},
 		IndexWarnings:  map[string]string{},

@@ -91,6 +91,8 @@ func (r *Report) describeState() string {
 		return fmt.Sprintf("%s, and %d of %d shards refuse transactions.", servers, r.Shards.Unavailable, r.Shards.Total)
 	case r.Restoring:
 		return servers + ", but applications are refused until the restore has finished."
+	case r.Role.Name != RolePrimary:
+		return fmt.Sprintf("%s, but %s.", servers, r.Role.describeBriefly())
 	default:
 		return servers + ", and every shard serves."
 	}
@@ -136,6 +138,8 @@ func (r *Report) describeAction() string {
 		return "If `qgraph restore` was interrupted, run it again."
 	case len(r.Shards.Problems) > 0:
 		return r.Shards.Problems[0].Remedy
+	case r.Role.describeAction() != "":
+		return r.Role.describeAction()
 	case !r.Ready:
 		return fmt.Sprintf("Wait for %s.", formatNames(r.listServerNames(ServerRecovering, ServerWaiting)))
 	case len(r.Tolerance.CriticalZones) > 0:

@@ -56,6 +56,7 @@ func (r *Report) FormatText() string {
 	if r.Restoring {
 		fmt.Fprintf(&text, "applications are refused: %s\n", wire.UnfinishedRestoreMessage)
 	}
+	r.Role.writeText(&text)
 	if r.CopyOf != "" {
 		fmt.Fprintf(&text, "this is a restored copy of cluster %s; `qgraph cluster promote` moves that cluster's clients to it\n", r.CopyOf)
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // IdempotencyPrefix starts the key of each object that records an idempotency key.
-const IdempotencyPrefix = keyspace.SystemPrefix + "idempotency/"
+const IdempotencyPrefix = keyspace.IdempotencyPrefix
 
 // IdempotencyRetention is how long a committed idempotency key is remembered, at least.
 const IdempotencyRetention = 24 * time.Hour

@@ -79,8 +79,16 @@ func (d Dialer) dialEndpoint(ctx context.Context, address, endpoint string) (Han
 
 // NewWrongClusterError reports that the server at address is not in the expected cluster.
 func NewWrongClusterError(address string, actual, expected uint64) error {
-	return fmt.Errorf("server %s belongs to cluster %016x, expected %016x", address, actual, expected)
+	return wrongClusterError(fmt.Sprintf("server %s belongs to cluster %016x, expected %016x", address, actual, expected))
 }
+
+// ErrWrongCluster matches the errors of NewWrongClusterError.
+var ErrWrongCluster = errors.New("the server belongs to another cluster")
+
+type wrongClusterError string
+
+func (e wrongClusterError) Error() string { return string(e) }
+func (wrongClusterError) Unwrap() error   { return ErrWrongCluster }
 
 // hasHostName reports whether the HOST of a HOST:PORT address is a name, which may lead to several servers.
 func hasHostName(address string) bool {

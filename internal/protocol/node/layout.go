@@ -19,7 +19,7 @@ type layoutGossip struct {
 	layoutDigest uint64
 	layoutSentAt map[uint32]time.Duration
 	layoutBases  []layoutBase // oldest first
-	// informedIncarnations has, by server and only during a restore, the process known to have this layout.
+	// informedIncarnations has, by server and only while the cluster refuses writes, the process known to have this layout.
 	informedIncarnations map[uint32]uint64
 	// postponedServers lack the layout, but were sent one a moment ago. They are pinged at announceAt.
 	postponedServers []uint32
@@ -37,7 +37,7 @@ type layoutBase struct {
 
 // computeLayoutDigest puts the version in the upper half, so that digests can be ordered by it.
 func computeLayoutDigest(layout *wire.Layout) uint64 {
-	forgotten := uint32(1)
+	forgotten := 1 + uint32(layout.Fence.GetTerm())<<16
 	for _, server := range layout.Forgotten {
 		forgotten = forgotten*1_000_003 + server
 	}
@@ -47,7 +47,7 @@ func computeLayoutDigest(layout *wire.Layout) uint64 {
 // GetLayout returns the newest layout that the node knows.
 func (n *Node) GetLayout() *wire.Layout { return n.process.Layout }
 
-// MergeLayout adopts a newer version or more forgotten servers, and tells the other servers.
+// MergeLayout adopts a newer version, more forgotten servers or a higher fence, and tells the other servers.
 func (n *Node) MergeLayout(layout *wire.Layout) {
 	n.joinExecutors()
 	if n.mergeLayout(layout.CloneVT()) {
@@ -62,7 +62,8 @@ func (n *Node) mergeLayout(other *wire.Layout) (isChanged bool) {
 		return false
 	}
 	forgotten := slices.Compact(slices.Sorted(slices.Values(slices.Concat(current.Forgotten, other.Forgotten))))
-	if other.Version <= current.Version && len(forgotten) == len(current.Forgotten) {
+	fence := wire.SelectHigherFence(current.Fence, other.Fence)
+	if other.Version <= current.Version && len(forgotten) == len(current.Forgotten) && fence == current.Fence {
 		return false
 	}
 	if other.Version > current.Version {
@@ -73,6 +74,7 @@ func (n *Node) mergeLayout(other *wire.Layout) (isChanged bool) {
 		n.layoutBases[index].delta = nil
 	}
 	merged := current.WithForgotten(forgotten)
+	merged.Fence = fence
 	n.process.Layout = merged
 	n.layoutDigest = computeLayoutDigest(merged)
 	n.informedIncarnations = nil

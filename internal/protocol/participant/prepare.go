@@ -55,8 +55,8 @@ func (p *preparer) evaluatePrepare(r *request) {
 		p.requests.refuse(r, failure)
 		return
 	}
-	if p.executor.Process.Layout.IsRestoring() && !r.prepare.IsMaintenance {
-		p.requests.refuse(r, wire.NewFailure(wire.Code_CODE_UNAVAILABLE, wire.UnfinishedRestoreMessage))
+	if layout := p.executor.Process.Layout; layout.RefusesApplications() && !r.prepare.IsMaintenance || layout.IsFrozen() && part.ChangesReplicatedKey() {
+		p.requests.refuse(r, wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "%s", layout.DescribeRefusal()))
 		return
 	}
 	if len(part.Origin) == 0 && p.log.retainsChanges() {

@@ -169,6 +169,7 @@ func (c *Controller) editLayoutInStore(ctx context.Context, store Store, edit fu
 		}
 		base = base.CloneVT()
 		placement.AddForgotten(base, local.Forgotten...)
+		base.Fence = wire.SelectHigherFence(base.Fence, local.Fence)
 		edited = base.CloneVT()
 		if refusal = edit(edited); refusal != nil || wire.Equal(edited, base) {
 			return nil, nil

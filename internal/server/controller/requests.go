@@ -13,7 +13,7 @@ import (
 // IsMembershipRequest reports whether request is one for HandleRequest.
 func IsMembershipRequest(request *wire.AdminRequest) bool {
 	return request.Join != nil || len(request.Drain) > 0 || len(request.Undrain) > 0 || request.Forget != "" ||
-		request.Restore != nil || request.Promote != nil
+		request.Restore != nil || request.Promote != nil || request.ChangeClusterRole != nil
 }
 
 // HandleRequest carries out a request that changes the layout or reads it from shard 0, and returns the resulting layout, also with ErrOutdated.
@@ -27,6 +27,8 @@ func (c *Controller) HandleRequest(ctx context.Context, request *wire.AdminReque
 		return c.changeRestore(ctx, request.Restore)
 	case request.Promote != nil:
 		return c.promoteCluster(ctx, request.Promote)
+	case request.ChangeClusterRole != nil:
+		return c.changeClusterRole(ctx, request.ChangeClusterRole)
 	case request.Forget != "":
 		return c.forgetServer(ctx, request.Forget, request.ExpectedServerId)
 	case len(request.Undrain) > 0:

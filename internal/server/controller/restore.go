@@ -23,6 +23,8 @@ func applyRestoreStep(layout *wire.Layout, request *wire.RestoreRequest) error {
 	isCurrent, isPromoted := layout.Restore != nil && layout.Restore.Id == request.Id, layout.Restore.GetIsPromoted()
 	switch {
 	case isCurrent && layout.Restore.IsFinished: // a repeated or delayed request
+	case layout.IsStandby() || layout.IsFrozen():
+		return errors.New(layout.DescribeRefusal())
 	case request.Step == wire.RestoreStep_RESTORE_STEP_BEGIN:
 		layout.Restore = &wire.Restore{Id: request.Id, IsPromoted: isPromoted}
 	case request.Step == wire.RestoreStep_RESTORE_STEP_CANCEL:
@@ -37,8 +39,7 @@ func applyRestoreStep(layout *wire.Layout, request *wire.RestoreRequest) error {
 		layout.Restore.IsFinished = true
 	default:
 		layout.Restore = &wire.Restore{Id: request.Id, IsFinished: true}
-		ancestors := slices.DeleteFunc(slices.Clone(request.AncestorClusterIds), func(id uint64) bool { return id == layout.ClusterId })
-		layout.AncestorClusterIds = ancestors[:min(len(ancestors), wire.MaxAncestorCount)]
+		setAncestors(layout, request.AncestorClusterIds)
 	}
 	return nil
 }

@@ -1,0 +1,67 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// changeClusterRole commits change, and returns once every server that answers has saved the layout. It also returns the
+// layout with ErrOutdated.
+func (c *Controller) changeClusterRole(ctx context.Context, change *wire.ClusterRoleChange) (*wire.Layout, error) {
+	var refusal error
+	layout, err := c.editLayout(ctx, func(layout *wire.Layout) error {
+		refusal = applyRoleChange(layout, change)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if refusal == nil {
+		c.callAll(ctx, layout, &wire.AdminRequest{MergeLayout: layout})
+	}
+	return layout, refusal
+}
+
+// applyRoleChange leaves layout as it is if it fails.
+func applyRoleChange(layout *wire.Layout, change *wire.ClusterRoleChange) error {
+	previous, role := layout.ClusterRole, change.Role.CloneVT()
+	switch {
+	case role.GetRequestId() == 0:
+		return errors.New("the change of the cluster's role has no request ID")
+	case role.RequestId == previous.GetRequestId():
+		return nil
+	case role.ChangeCount != previous.GetChangeCount():
+		return ErrOutdated
+	case layout.IsRestoring():
+		return errors.New(wire.UnfinishedRestoreMessage)
+	case !layout.HasVersion(wire.Version3):
+		return fmt.Errorf("a standby needs cluster version %d; upgrade every server first", wire.Version3)
+	}
+	role.ChangeCount++
+	layout.ClusterRole, layout.Fence = role, wire.SelectHigherFence(layout.Fence, change.Fence)
+	if former := role.Succession.GetFormer(); role.Term > previous.GetTerm() && former != nil {
+		setAncestors(layout, append([]uint64{former.Id}, former.AncestorIds...))
+		layout.Restore = &wire.Restore{Id: layout.Restore.GetId(), IsFinished: true, IsPromoted: true}
+	}
+	return nil
+}
+
+func setAncestors(layout *wire.Layout, clusterIDs []uint64) {
+	ancestors := slices.DeleteFunc(slices.Clone(clusterIDs), func(id uint64) bool { return id == layout.ClusterId })
+	layout.AncestorClusterIds = ancestors[:min(len(ancestors), wire.MaxAncestorCount)]
+}
+
+// ConfirmFence records that the former primary has saved the fence with term. That outdates no request.
+func (c *Controller) ConfirmFence(ctx context.Context, term uint64) error {
+	_, err := c.editLayout(ctx, func(layout *wire.Layout) error {
+		if role := layout.ClusterRole; role.GetTerm() == term && role.GetSuccession() != nil {
+			role.Succession.IsFenced = true
+		}
+		return nil
+	})
+	return err
+}

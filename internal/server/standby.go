@@ -1,0 +1,141 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/net/transport"
+)
+
+const (
+	standbyTaskInterval = 250 * time.Millisecond
+	// fenceTimeout bounds a request to a server of the former primary. Requests overlap, so a silent server delays no other.
+	fenceTimeout    = 2 * time.Second
+	progressTimeout = 2 * time.Second
+)
+
+// runStandbyTasks reads a standby's progress and fences a former primary, while this server leads the shard of the progress.
+func (s *Server) runStandbyTasks(ctx context.Context) {
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	fencer := new(fencer)
+	for ; ctx.Err() == nil; sleepUnlessCancelled(ctx, standbyTaskInterval) {
+		layout := s.GetLayout()
+		role := layout.ClusterRole
+		isLeader := role != nil && s.IsLeader(keyspace.FindShard(keyspace.StandbyProgressKey, uint32(len(layout.Shards))))
+		if succession := role.GetSuccession(); isLeader && succession.GetFormer() != nil && !succession.IsFenced {
+			if fencer.fence.GetTerm() != role.Term {
+				fencer = newFencer(s, succession.Former, layout.DescribeAsRemote())
+			}
+			fencer.startRequests(ctx, &requests)
+		}
+		if isLeader && layout.IsStandby() {
+			s.updateStandbyProgress(ctx, role.Pairing.Id)
+		} else {
+			s.metrics.standbyProgress.Store(nil)
+		}
+	}
+}
+
+// updateStandbyProgress keeps the last progress if the read fails, so that the lag grows.
+func (s *Server) updateStandbyProgress(ctx context.Context, pairingID uint64) {
+	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
+	defer cancel()
+	connected, err := s.getMaintenanceSession(ctx)
+	if err != nil {
+		return
+	}
+	progress := new(wire.StandbyProgress)
+	err = connected.Engine.Run(ctx, txn.Options{AllowSystemKeys: true}, func(tx *txn.Tx) error {
+		objects, err := tx.GetMany(keyspace.StandbyProgressKey)
+		if progress.Reset(); err != nil {
+			return err
+		}
+		return wire.Decode(objects[0].Value, progress)
+	})
+	if err == nil && progress.PairingId == pairingID {
+		s.metrics.standbyProgress.Store(progress)
+	}
+}
+
+// addClusterRoleToStatus adds no gauge in a cluster that has never had a standby or been one.
+func (s *Server) addClusterRoleToStatus(status *wire.NodeStatus) {
+	layout := s.GetLayout()
+	if layout.GetClusterRole() == nil && layout.GetFence() == nil {
+		return
+	}
+	succession := layout.ClusterRole.GetSuccession()
+	for name, isTrue := range map[string]bool{
+		"standby": layout.IsStandby(), "fenced": layout.IsFenced(), "writes_paused": layout.IsFrozen() && !layout.IsFenced(),
+		"former_primary_unfenced": succession.GetFormer() != nil && !succession.IsFenced,
+	} {
+		if status.Gauges[name] = 0; isTrue {
+			status.Gauges[name] = 1
+		}
+	}
+	if progress := s.metrics.standbyProgress.Load(); progress.GetCurrentAtMs() != 0 {
+		status.Gauges[wire.StandbyLagGauge] = uint64(max(time.Now().UnixMilli()-progress.CurrentAtMs, 0))
+	}
+	status.StandbyProgress = s.metrics.standbyProgress.Load()
+}
+
+// fencer gives a fence to each server of a former primary (R3).
+type fencer struct {
+	server      *Server
+	former      *wire.RemoteCluster
+	fence       *wire.RemoteCluster
+	isConfirmed []atomic.Bool // parallel to former.Addresses
+}
+
+func newFencer(server *Server, former, fence *wire.RemoteCluster) *fencer {
+	return &fencer{server: server, former: former, fence: fence, isConfirmed: make([]atomic.Bool, len(former.Addresses))}
+}
+
+// startRequests ends the fencing once every quorum of the former primary has a server that has saved the fence.
+func (f *fencer) startRequests(ctx context.Context, requests *sync.WaitGroup) {
+	unconfirmedCount := uint32(0)
+	for index, address := range f.former.Addresses {
+		if f.isConfirmed[index].Load() {
+			continue
+		}
+		unconfirmedCount++
+		requests.Go(func() {
+			if f.sendFence(ctx, address) {
+				f.isConfirmed[index].Store(true)
+			}
+		})
+	}
+	if unconfirmedCount <= f.former.FaultTolerance {
+		ctx, cancel := context.WithTimeout(ctx, fenceTimeout)
+		defer cancel()
+		if f.server.controller.Load().ConfirmFence(ctx, f.fence.Term) == nil {
+			f.server.logger.Info("the former primary is fenced", "term", f.fence.Term)
+		}
+	}
+}
+
+// sendFence reports whether the server at address has saved the fence, or belongs to another cluster.
+func (f *fencer) sendFence(ctx context.Context, address string) bool {
+	ctx, cancel := context.WithTimeout(ctx, fenceTimeout)
+	defer cancel()
+	options := f.server.getPeerOptions()
+	options.ClusterID = f.former.Id
+	_, err := transport.CallAdmin(ctx, address, "", options, &wire.AdminRequest{Fence: f.fence})
+	return err == nil || errors.Is(err, transport.ErrWrongCluster)
+}
+
+// saveFence handles AdminRequest.fence. It needs no quorum.
+func (s *Server) saveFence(ctx context.Context, fence *wire.RemoteCluster) *wire.Failure {
+	layout := s.GetLayout().CloneVT()
+	if !layout.HasVersion(wire.Version3) {
+		return wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "server %s has no cluster of version %d", s.config.Name, wire.Version3)
+	}
+	layout.Fence = wire.SelectHigherFence(layout.Fence, fence)
+	return s.mergeLayoutDurably(ctx, layout)
+}
