@@ -3,32 +3,77 @@ package main
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/dalmoor-freight/qgraph/internal/admin/standby"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/changefeed"
+	"github.com/dalmoor-freight/qgraph/internal/client/session"
 )
 
-func newPromoteCommand() *cobra.Command {
-	return &cobra.Command{
+func newPromoteCommand() (*cobra.Command, func(*clusterOperation, context.Context, []string) error) {
+	command := &cobra.Command{
 		Use:   "promote",
-		Short: "Declare that a restored cluster replaces the source of its backup",
-		Long: "Declare that a restored cluster replaces the source of its backup. Clients that have its address then move to it\n" +
-			"when they cannot reach the source. This cannot be undone, and it does not stop the source: first make sure that\n" +
-			"the source's servers stay down. Do not promote the cluster of a drill.",
+		Short: "Make a standby or a restored cluster the primary",
+		Long: "Make the cluster at --address the primary. Clients that have its address move to it.\n" +
+			"For a standby this is a planned switch, which loses nothing, and makes the primary its standby. With\n" +
+			"--accept-loss it does not need the primary, and fences that as soon as it answers. If the command is\n" +
+			"interrupted, run it again, or cancel the switch by running it on the paused primary.\n" +
+			"A restored cluster does not fence the source of its backup: first make sure that the source's servers stay\n" +
+			"down. That cannot be undone, so do not promote the cluster of a drill.",
 		Args: cobra.NoArgs,
+	}
+	var options standby.PromotionOptions
+	command.Flags().BoolVar(&options.AcceptsLoss, "accept-loss", false, "give up the commits that only the other cluster has")
+	command.Flags().BoolVar(&options.ExpiresConsumers, "expire-consumers", false, "in a planned switch, expire the consumers that are behind instead of waiting for them")
+	return command, func(o *clusterOperation, ctx context.Context, _ []string) error {
+		current, _, err := o.sendRequest(ctx, &wire.AdminRequest{GetLayout: true, IsLinearizable: true})
+		if err != nil {
+			return err
+		} else if standby.HasRole(current.Layout) {
+			return o.promoteStandby(ctx, options)
+		}
+		return o.promoteRestoredCluster(ctx, current.Layout)
 	}
 }
 
-func (o *clusterOperation) promoteCluster(ctx context.Context, _ []string) error {
-	current, _, err := o.sendRequest(ctx, &wire.AdminRequest{GetLayout: true, IsLinearizable: true})
-	if err != nil {
-		return err
-	}
-	response, _, err := o.sendRequest(ctx, &wire.AdminRequest{Promote: &wire.Promotion{RestoreId: current.Layout.GetRestore().GetId()}})
+func (o *clusterOperation) promoteRestoredCluster(ctx context.Context, layout *wire.Layout) error {
+	response, _, err := o.sendRequest(ctx, &wire.AdminRequest{Promote: &wire.Promotion{RestoreId: layout.GetRestore().GetId()}})
 	if err != nil {
 		return err
 	}
 	_, err = fmt.Fprintf(o.output, "cluster %016x now replaces cluster %016x\n", response.Layout.ClusterId, response.Layout.AncestorClusterIds[0])
 	return err
+}
+
+func (o *clusterOperation) promoteStandby(ctx context.Context, options standby.PromotionOptions) error {
+	target, err := standby.Connect(ctx, session.Config{Addresses: o.addresses, TLS: o.caller.Options.TLS, Token: o.caller.Token, ClusterID: o.layout.ClusterId})
+	if err != nil {
+		return err
+	}
+	defer target.Close()
+	options.Report = func(message string) { _, _ = fmt.Fprintln(o.progress, message) }
+	layout, err := standby.Promote(ctx, target, options)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(o.output, "cluster %016x is the primary\n%s", layout.ClusterId, describeSuccession(layout.ClusterRole.Succession))
+	return err
+}
+
+func describeSuccession(last *wire.Succession) string {
+	switch {
+	case last.GetLastCursor() == "":
+		return ""
+	case last.FirstCursor != "":
+		return fmt.Sprintf("it has every transaction of cluster %016x; that cluster's feed ends at cursor %s, and this one's starts at %s\n",
+			last.Former.Id, last.LastCursor, last.FirstCursor)
+	}
+	text := fmt.Sprintf("it lacks the transactions of cluster %016x after cursor %s", last.Former.Id, last.LastCursor)
+	if last.CurrentAtMs != 0 {
+		text += "; none of those was acknowledged before " + changefeed.FormatTime(time.UnixMilli(last.CurrentAtMs))
+	}
+	return text + "\n"
 }

@@ -1,0 +1,98 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/dalmoor-freight/qgraph/internal/admin/standby"
+	"github.com/dalmoor-freight/qgraph/internal/client/session"
+)
+
+func newStandbyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "standby",
+		Short: "Keep a second cluster ready to replace this one",
+		Long: "Keep a second cluster ready to replace this one. `qgraph cluster promote` makes the standby the primary.\n" +
+			"The credential needs the admin right in both clusters.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	connection := addConnectionFlags(command)
+	addSubcommand := func(subcommand *cobra.Command, run func(*cobra.Command, *standby.Cluster) error) {
+		subcommand.Args = cobra.NoArgs
+		subcommand.RunE = func(subcommand *cobra.Command, _ []string) error {
+			target, err := connection.connectCluster(subcommand.Context(), connection.addresses)
+			if err != nil {
+				return err
+			}
+			defer target.Close()
+			return run(subcommand, target)
+		}
+		command.AddCommand(subcommand)
+	}
+	addSubcommand(newStandbyInitCommand(connection))
+	addSubcommand(&cobra.Command{
+		Use:   "follow",
+		Short: "Apply the primary's changes to the standby, until interrupted",
+		Long: "Seed the standby at --address, and apply its primary's changes, until interrupted. Run it as a service. After a\n" +
+			"planned switch it continues in the other direction. A second process waits, and takes over if the first fails.",
+	}, func(command *cobra.Command, target *standby.Cluster) error {
+		return standby.Follow(command.Context(), target, func(message string) {
+			command.PrintErrln(time.Now().UTC().Format(time.RFC3339), message)
+		})
+	})
+	addSubcommand(&cobra.Command{
+		Use:   "forget",
+		Short: "Declare that the former primary never returns",
+		Long:  "Declare that the former primary of the cluster at --address never returns. That ends the attempts to fence it, and their alert.",
+	}, func(command *cobra.Command, target *standby.Cluster) error {
+		formerID, err := standby.ForgetFormerPrimary(command.Context(), target)
+		if err == nil {
+			_, err = fmt.Fprintf(command.OutOrStdout(), "forgot cluster %016x; never start its servers with their data again\n", formerID)
+		}
+		return err
+	})
+	return command
+}
+
+func newStandbyInitCommand(connection *connectionFlags) (*cobra.Command, func(*cobra.Command, *standby.Cluster) error) {
+	command := &cobra.Command{
+		Use:   "init --primary HOST:PORT",
+		Short: "Make an empty cluster a standby",
+		Long: "Make the empty cluster at --address a standby, and enable its primary's change feed. From then on it refuses\n" +
+			"applications. `qgraph standby follow` replaces its indexes, functions, roles and consumers with the primary's.",
+	}
+	primaryAddresses := command.Flags().StringSlice("primary", nil, "`HOST:PORT` of a server of the primary; repeat it or separate by commas for several")
+	discardsData := command.Flags().Bool("discard-data", false, "accept a fenced cluster or a standby, and delete all its objects")
+	return command, func(command *cobra.Command, target *standby.Cluster) error {
+		if len(*primaryAddresses) == 0 {
+			return fmt.Errorf("--primary is missing; usage: %s", command.UseLine())
+		}
+		primary, err := connection.connectCluster(command.Context(), *primaryAddresses)
+		if err != nil {
+			return fmt.Errorf("connect to --primary: %w", err)
+		}
+		defer primary.Close()
+		if err := standby.Initialize(command.Context(), target, primary, *discardsData); err != nil {
+			return err
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "cluster %016x is a standby of cluster %016x; keep `qgraph standby follow` running\n", target.ID, primary.ID)
+		return err
+	}
+}
+
+// connectCluster fails if addresses lead to several clusters. The caller closes the result.
+func (c *connectionFlags) connectCluster(ctx context.Context, addresses []string) (*standby.Cluster, error) {
+	caller, err := c.newCaller()
+	if err != nil {
+		return nil, err
+	}
+	layout, err := caller.FetchLayout(ctx, addresses...)
+	if err != nil {
+		return nil, err
+	}
+	return standby.Connect(ctx, session.Config{Addresses: addresses, TLS: caller.Options.TLS, Token: c.token, ClusterID: layout.ClusterId})
+}

@@ -1,0 +1,142 @@
+// Package standby keeps a cluster at a recent cut of a primary's history, and promotes it (R1-R4).
+//
+// All durable state is in the two clusters: their roles in their layouts, and the rest in system objects of the standby.
+// So any process may follow or promote, may be killed at any step, and needs the primary only for new changes.
+package standby
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/admin/backup"
+	"github.com/dalmoor-freight/qgraph/internal/admin/bulk"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/changefeed"
+	"github.com/dalmoor-freight/qgraph/internal/client/session"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+)
+
+// contactTimeout bounds a connection to the other cluster, and a read of a layout.
+const contactTimeout = 10 * time.Second
+
+var (
+	systemOptions   = txn.Options{AllowSystemKeys: true}
+	errRoleOutdated = errors.New("another command has changed the cluster's role")
+)
+
+// Cluster is a maintenance session that never leaves its cluster. It needs the admin right.
+type Cluster struct {
+	*session.Session
+	ID uint64
+	// config has the credentials, which the other cluster accepts too.
+	config session.Config
+}
+
+// Connect returns a Cluster, which the caller closes. config.ClusterID may be 0.
+func Connect(ctx context.Context, config session.Config) (*Cluster, error) {
+	config.IsMaintenance = true
+	connected, err := session.Connect(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	if config.ClusterID != 0 {
+		return &Cluster{Session: connected, ID: config.ClusterID, config: config}, nil
+	}
+	defer connected.Close()
+	sessionServer, err := connected.GetSessionServer(ctx)
+	if err != nil {
+		return nil, err
+	}
+	config.ClusterID = sessionServer.ClusterID
+	return Connect(ctx, config)
+}
+
+// connectRemote returns the cluster that remote describes, which the caller closes, and its layout.
+func (c *Cluster) connectRemote(ctx context.Context, remote *wire.RemoteCluster) (*Cluster, *wire.Layout, error) {
+	ctx, cancel := context.WithTimeout(ctx, contactTimeout)
+	defer cancel()
+	config := c.config
+	config.Addresses, config.ClusterID = remote.Addresses, remote.Id
+	other, err := Connect(ctx, config)
+	if err != nil {
+		return nil, nil, fmt.Errorf("connect to cluster %016x: %w", remote.Id, err)
+	}
+	layout, err := other.fetchLayout(ctx)
+	if err != nil {
+		other.Close()
+		return nil, nil, err
+	}
+	return other, layout, nil
+}
+
+func (c *Cluster) getFeed() changefeed.Client { return changefeed.Client{Runtime: c.Session} }
+
+func (c *Cluster) callAdmin(ctx context.Context, request *wire.AdminRequest) (response *wire.AdminResponse, err error) {
+	err = bulk.Retry(func() (err error) {
+		if response, err = c.CallAnyServer(ctx, request); err != nil && ctx.Err() != nil {
+			return fmt.Errorf("%w, after: %s", ctx.Err(), err.Error())
+		}
+		return err
+	})
+	return response, err
+}
+
+// fetchLayout returns the layout as of an instant during the call.
+func (c *Cluster) fetchLayout(ctx context.Context) (*wire.Layout, error) {
+	ctx, cancel := context.WithTimeout(ctx, contactTimeout)
+	defer cancel()
+	response, err := c.callAdmin(ctx, &wire.AdminRequest{GetLayout: true, IsLinearizable: true})
+	if err != nil {
+		return nil, fmt.Errorf("read the layout of cluster %016x: %w", c.ID, err)
+	}
+	return response.Layout, nil
+}
+
+// changeRole applies edit, unless the role has changed since layout. It returns the current layout, also with errRoleOutdated.
+func (c *Cluster) changeRole(ctx context.Context, layout *wire.Layout, edit func(*wire.ClusterRoleChange)) (*wire.Layout, error) {
+	change := &wire.ClusterRoleChange{Role: new(wire.ClusterRole)}
+	if layout.ClusterRole != nil {
+		change.Role = layout.ClusterRole.CloneVT()
+	}
+	change.Role.RequestId = c.DrawRandom() | 1
+	edit(change)
+	response, err := c.callAdmin(ctx, &wire.AdminRequest{ChangeClusterRole: change})
+	if err != nil {
+		return nil, fmt.Errorf("change the role of cluster %016x: %w", c.ID, err)
+	} else if response.IsOutdated {
+		return response.Layout, errRoleOutdated
+	}
+	return response.Layout, nil
+}
+
+// changePairedRole is changeRole for a standby. It applies edit to any role that has the same pairing as layout.
+func (c *Cluster) changePairedRole(ctx context.Context, layout *wire.Layout, edit func(*wire.Layout, *wire.ClusterRole)) (*wire.Layout, error) {
+	for pairingID := layout.ClusterRole.Pairing.Id; ; {
+		changed, err := c.changeRole(ctx, layout, func(change *wire.ClusterRoleChange) { edit(layout, change.Role) })
+		if !errors.Is(err, errRoleOutdated) || changed.ClusterRole.GetPairing().GetId() != pairingID {
+			return changed, err
+		}
+		layout = changed
+	}
+}
+
+func (c *Cluster) runTransaction(ctx context.Context, function func(*txn.Tx) error) error {
+	return bulk.Retry(func() error { return c.Engine.Run(ctx, systemOptions, function) })
+}
+
+// captureSnapshot passes a snapshot to use. Every leader has the layout of the last changeRole before it answers that
+// snapshot's barrier.
+func (c *Cluster) captureSnapshot(ctx context.Context, use func(*backup.Capture) error) error {
+	return backup.RetryInterrupted(func() error { return backup.WithCapture(ctx, c.Session, use) })
+}
+
+// readValue returns nil for an absent object.
+func readValue(tx *txn.Tx, key string) ([]byte, error) {
+	objects, err := tx.GetMany(key)
+	if err != nil {
+		return nil, err
+	}
+	return objects[0].Value, nil
+}

@@ -1,0 +1,226 @@
+package standby
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dalmoor-freight/qgraph/internal/admin/changeset"
+	"github.com/dalmoor-freight/qgraph/internal/base/feedcursor"
+	"github.com/dalmoor-freight/qgraph/internal/base/index"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+)
+
+const (
+	retryInterval = 250 * time.Millisecond
+	// At each maintenanceInterval, a replicator checks the roles and the indexes, and shows its cursor on the primary.
+	maintenanceInterval = 2 * time.Second
+)
+
+// replicator applies a primary's changes to a standby, while its process is the owner.
+type replicator struct {
+	store    controlStore
+	report   func(message string)
+	progress *progressTracker
+	primary  *Cluster // during replicateUntilError
+}
+
+// startReplicator takes the standby over, unless that is sealed.
+func startReplicator(ctx context.Context, store controlStore, report func(string)) (*replicator, error) {
+	if err := store.createControl(ctx); err != nil {
+		return nil, err
+	}
+	_, err := store.takeOver(ctx, func(_ *txn.Tx, stored *control) error {
+		if stored.Phase == phaseSealed {
+			return errSealed
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	_, progress, err := store.fetchState(ctx)
+	return &replicator{store: store, report: report, progress: newProgressTracker(progress)}, err
+}
+
+func (s controlStore) newApplier() *changeset.Applier {
+	return &changeset.Applier{Session: s.Session, Check: s.checkOwner}
+}
+
+// run outlasts failures of either cluster. It returns once ctx or the pairing ends, or another process takes over.
+func (r *replicator) run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return r.progress.storeRepeatedly(ctx, r.store) })
+	group.Go(func() error {
+		for {
+			err := r.replicateUntilError(ctx)
+			if ctx.Err() != nil || errors.Is(err, errTakenOver) || errors.Is(err, errRoleOutdated) {
+				return err
+			}
+			if err.Error() != r.progress.get().Error {
+				r.report("trying again after: " + err.Error())
+			}
+			r.progress.update(func(p *wire.StandbyProgress) { p.Error = err.Error() })
+			if err := r.store.Sleep(ctx, retryInterval, nil); err != nil {
+				return err
+			}
+		}
+	})
+	return group.Wait()
+}
+
+func (r *replicator) replicateUntilError(ctx context.Context) error {
+	applier := r.store.newApplier()
+	cursor, err := applier.Recover(ctx)
+	if err != nil {
+		return err
+	}
+	layout, err := r.fetchPairedLayout(ctx)
+	if err != nil {
+		return err
+	}
+	if r.primary, _, err = r.store.connectRemote(ctx, layout.ClusterRole.Pairing.Primary); err != nil {
+		return err
+	}
+	defer r.primary.Close()
+	if err := r.updatePairing(ctx); err != nil {
+		return err
+	}
+	if cursor, err = r.finishStart(ctx, applier, cursor); err != nil {
+		return err
+	}
+	if err := errors.Join(r.store.publishMetadata(ctx), r.store.declareIndexes(ctx, listReadyIndexes)); err != nil {
+		return err
+	}
+	r.progress.update(func(p *wire.StandbyProgress) { p.Cursor = cursor })
+	reader := &feedReader{primary: r.primary, getStandbyTime: r.store.GetClusterTime, rangeSpan: initialRangeSpan}
+	if reader.position, _, err = feedcursor.Parse(cursor); err != nil {
+		return err
+	}
+	// A failure of the primary does not interrupt the application of a window.
+	group, primaryCtx := errgroup.WithContext(ctx)
+	windows := make(chan *window)
+	group.Go(func() error {
+		defer close(windows)
+		return reader.readWindows(primaryCtx, windows)
+	})
+	group.Go(func() error { return r.runMaintenance(primaryCtx) })
+	group.Go(func() error { return r.applyWindows(ctx, applier, windows) })
+	return group.Wait()
+}
+
+// finishStart takes a standby from phaseStarting to phaseFollowing, and returns the cursor of its objects.
+func (r *replicator) finishStart(ctx context.Context, applier *changeset.Applier, recoveredCursor string) (string, error) {
+	stored, _, err := r.store.fetchState(ctx)
+	if err != nil || stored.Phase != phaseStarting {
+		return recoveredCursor, err
+	}
+	cursor := r.store.pairing.FirstCursor
+	if cursor != "" {
+		err = r.store.shadowOwnSettings(ctx)
+	} else {
+		r.report(fmt.Sprintf("seeding cluster %016x with the objects of cluster %016x", r.store.ID, r.primary.ID))
+		cursor, err = r.seedStandby(ctx)
+	}
+	if err == nil {
+		err = applier.Apply(ctx, changeset.NewSet(), cursor)
+	}
+	if err != nil {
+		return "", err
+	}
+	return cursor, r.store.editControl(ctx, func(_ *txn.Tx, stored *control) error {
+		stored.Phase = phaseFollowing
+		return nil
+	})
+}
+
+func (r *replicator) applyWindows(ctx context.Context, applier *changeset.Applier, windows <-chan *window) error {
+	indexesDeclaredAt, isFirst := time.Now(), true
+	for next := range windows {
+		registry := next.set.Find(shadowRegistryKey)
+		if registry != nil {
+			if err := r.dropUnreadyIndexes(ctx, registry.Content); err != nil {
+				return err
+			}
+		}
+		err := applier.Apply(ctx, next.set, next.cursor)
+		if err == nil && next.changesMetadata.Load() {
+			err = r.store.publishMetadata(ctx)
+		}
+		if err == nil && (registry != nil || time.Since(indexesDeclaredAt) > maintenanceInterval) {
+			indexesDeclaredAt, err = time.Now(), r.store.declareIndexes(ctx, listReadyIndexes)
+		}
+		if err != nil {
+			return err
+		}
+		r.progress.update(func(p *wire.StandbyProgress) {
+			if p.Cursor, p.Error = next.cursor, ""; !next.currentAt.IsZero() {
+				p.CurrentAtMs = next.currentAt.UnixMilli()
+			}
+		})
+		if isFirst {
+			r.report(fmt.Sprintf("cluster %016x follows cluster %016x", r.store.ID, r.primary.ID))
+		}
+		isFirst = false
+	}
+	return nil
+}
+
+func (r *replicator) dropUnreadyIndexes(ctx context.Context, registryContent []byte) error {
+	value, err := decodeValue(registryContent)
+	if err != nil {
+		return err
+	}
+	registry, err := index.DecodeRegistry(value)
+	if err != nil {
+		return err
+	}
+	return r.store.dropOtherIndexes(ctx, listReadyIndexes(registry))
+}
+
+func (r *replicator) runMaintenance(ctx context.Context) error {
+	for {
+		// This consumer only shows the lag on the primary, so a failure only makes that look longer.
+		consumer := &wire.Consumer{Name: formatConsumerName(r.store.ID), Cursor: r.progress.get().Cursor, IsBackup: true}
+		_, _ = r.primary.getFeed().PutConsumer(ctx, &wire.PutConsumerRequest{Consumer: consumer, Replaces: true})
+		if err := r.store.Sleep(ctx, maintenanceInterval, nil); err != nil {
+			return err
+		}
+		if err := r.updatePairing(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func formatConsumerName(standbyID uint64) string { return fmt.Sprintf("standby-%016x", standbyID) }
+
+func (r *replicator) fetchPairedLayout(ctx context.Context) (*wire.Layout, error) {
+	layout, err := r.store.fetchLayout(ctx)
+	if err == nil && layout.ClusterRole.GetPairing().GetId() != r.store.pairing.Id {
+		err = errRoleOutdated
+	}
+	return layout, err
+}
+
+// updatePairing stores the primary's addresses and term, which a promotion needs when the primary does not answer.
+func (r *replicator) updatePairing(ctx context.Context) error {
+	layout, err := r.fetchPairedLayout(ctx)
+	if err != nil {
+		return err
+	}
+	primaryLayout, err := r.primary.fetchLayout(ctx)
+	if err != nil {
+		return err
+	}
+	if primaryLayout.IsStandby() || primaryLayout.IsRestoring() {
+		return fmt.Errorf("cluster %016x is no primary: %s", r.primary.ID, primaryLayout.DescribeRefusal())
+	}
+	if remote := primaryLayout.DescribeAsRemote(); !wire.Equal(remote, layout.ClusterRole.Pairing.Primary) {
+		_, err = r.store.changePairedRole(ctx, layout, func(_ *wire.Layout, role *wire.ClusterRole) { role.Pairing.Primary = remote })
+	}
+	return err
+}

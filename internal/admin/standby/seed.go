@@ -1,0 +1,100 @@
+package standby
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/dalmoor-freight/qgraph/internal/admin/backup"
+	"github.com/dalmoor-freight/qgraph/internal/admin/bulk"
+	"github.com/dalmoor-freight/qgraph/internal/base/feedcursor"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+)
+
+// seedStandby replaces the standby's objects with a snapshot of the primary, and returns that snapshot's cursor.
+// After an interruption it starts again.
+func (r *replicator) seedStandby(ctx context.Context) (cursor string, _ error) {
+	if err := r.deleteObjects(ctx); err != nil {
+		return "", fmt.Errorf("delete the standby's former objects: %w", err)
+	}
+	err := backup.WithCapture(ctx, r.primary.Session, func(captured *backup.Capture) error {
+		cursor = feedcursor.NewAfter(captured.GetCut()).Format(captured.ClusterID)
+		r.progress.update(func(p *wire.StandbyProgress) {
+			p.CurrentAtMs, p.SeededObjectCount, p.Error = captured.StartedAt.UnixMilli(), 0, ""
+		})
+		return captured.ReadObjects(ctx, func(_ int, objects []*wire.SnapshotObject) error {
+			var updates []bulk.Update
+			for _, object := range objects {
+				if err := checkStillPrimary(object.Key, object.Content); err != nil {
+					return err
+				}
+				if object.Key = translateKey(object.Key); object.Key != "" {
+					object.Content = backup.RenewIdempotencyRecord(object.Key, object.Content, r.store.GetClusterTime())
+					updates = append(updates, bulk.Update{SnapshotObject: object, ReplacesCounters: len(object.Counters) > 0})
+				}
+			}
+			defer r.progress.update(func(p *wire.StandbyProgress) { p.SeededObjectCount += uint64(len(updates)) })
+			return r.writeUpdates(ctx, updates)
+		})
+	})
+	if err != nil {
+		return "", fmt.Errorf("copy the primary's objects: %w", err)
+	}
+	return cursor, nil
+}
+
+func (r *replicator) writeUpdates(ctx context.Context, updates []bulk.Update) error {
+	return bulk.WriteUpdates(ctx, r.store.Session, systemOptions, r.store.checkOwner, updates)
+}
+
+// deleteObjects deletes all that the standby gets from a primary. Servers keep their copies of the metadata until the seeding ends.
+func (r *replicator) deleteObjects(ctx context.Context) error {
+	if err := r.store.dropOtherIndexes(ctx, nil); err != nil {
+		return err
+	}
+	err := r.store.editMetadata(ctx, func(tx *txn.Tx, draft *wire.Metadata) error {
+		draft.SetChangeRetention(nil)
+		return replaceConsumers(tx, nil)
+	})
+	if err != nil {
+		return err
+	}
+	return r.store.captureSnapshot(ctx, func(captured *backup.Capture) error {
+		return captured.ReadObjects(ctx, func(_ int, objects []*wire.SnapshotObject) error {
+			var deletions []bulk.Update
+			for _, object := range objects {
+				if translateKey(object.Key) == object.Key || strings.HasPrefix(object.Key, shadowPrefix) {
+					deletions = append(deletions, bulk.Update{SnapshotObject: &wire.SnapshotObject{Key: object.Key}, IsDeleted: true})
+				}
+			}
+			return r.writeUpdates(ctx, deletions)
+		})
+	})
+}
+
+// checkStillPrimary fails if an object of the primary shows that it has become a standby itself, whose states are no cuts.
+func checkStillPrimary(key string, content []byte) error {
+	if key != controlKey {
+		return nil
+	}
+	value, err := decodeValue(content)
+	if err != nil {
+		return err
+	}
+	stored, err := decodeControl(value)
+	if err == nil && stored.Phase != phaseSealed {
+		return newSeedingError("the primary has been a standby itself since")
+	}
+	return err
+}
+
+func decodeValue(content []byte) ([]byte, error) {
+	var decoded wire.Content
+	err := wire.Decode(content, &decoded)
+	return decoded.Value, err
+}
+
+func newSeedingError(cause string) error {
+	return fmt.Errorf("%s; the standby stays at its cut, and `qgraph standby init --discard-data` seeds it again", cause)
+}
