@@ -28,8 +28,8 @@ const (
 func newClusterCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "cluster",
-		Short: "Remove servers, follow rebalancing, and promote a restored cluster",
-		Long:  "Remove servers, follow rebalancing, and promote a restored cluster. To add a server, start it with `qgraph server --join ADDRESS`.",
+		Short: "Remove servers, follow rebalancing, and promote a standby or a restored cluster",
+		Long:  "Remove servers, follow rebalancing, and promote a standby or a restored cluster.\nTo add a server, start it with `qgraph server --join ADDRESS`.",
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
@@ -75,7 +75,7 @@ func newClusterCommand() *cobra.Command {
 			"The answer describes the present and reserves nothing, so stop servers from one script at a time.",
 		Args: cobra.MinimumNArgs(1),
 	}, (*clusterOperation).checkCanStop)
-	addSubcommand(newPromoteCommand(), (*clusterOperation).promoteCluster)
+	addSubcommand(newPromoteCommand())
 	return command
 }
 

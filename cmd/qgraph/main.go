@@ -63,6 +63,7 @@ func newRootCommand(arguments ...string) *cobra.Command {
 		newRoleCommand(),
 		newStatusCommand(),
 		newClusterCommand(),
+		newStandbyCommand(),
 		newVerifyCommand(),
 		newGetCommand(),
 		newScanCommand(),

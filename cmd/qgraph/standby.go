@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -44,6 +46,7 @@ func newStandbyCommand() *cobra.Command {
 			command.PrintErrln(time.Now().UTC().Format(time.RFC3339), message)
 		})
 	})
+	addSubcommand(newStandbyLostCommand(connection))
 	addSubcommand(&cobra.Command{
 		Use:   "forget",
 		Short: "Declare that the former primary never returns",
@@ -81,6 +84,33 @@ func newStandbyInitCommand(connection *connectionFlags) (*cobra.Command, func(*c
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "cluster %016x is a standby of cluster %016x; keep `qgraph standby follow` running\n", target.ID, primary.ID)
 		return err
+	}
+}
+
+func newStandbyLostCommand(connection *connectionFlags) (*cobra.Command, func(*cobra.Command, *standby.Cluster) error) {
+	command := &cobra.Command{
+		Use:   "lost",
+		Short: "Print the transactions that an unplanned promotion has lost",
+		Long: "Print the transactions that the promoted cluster at --address lacks, as `qgraph changes` does. They come from\n" +
+			"its former primary, which must run again, so save them before you make that a standby.",
+	}
+	p := new(changePrinter)
+	command.Flags().StringVar(&p.options.After, "after", "", "start after this `CURSOR` of the former primary instead, or at earliest")
+	command.Flags().BoolVar(&p.asJSON, "json", false, "print one JSON line per transaction")
+	return command, func(command *cobra.Command, target *standby.Cluster) error {
+		succession, err := standby.FindFormerPrimary(command.Context(), target)
+		if err != nil {
+			return err
+		}
+		former := *connection
+		former.addresses = succession.Former.Addresses
+		client, err := former.connect(session.WithMaintenance(command.Context(), succession.Former.Id))
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		p.options.After, p.output = cmp.Or(p.options.After, succession.LastCursor), bufio.NewWriter(command.OutOrStdout())
+		return p.printFeed(command.Context(), client)
 	}
 }
 

@@ -23,7 +23,7 @@ const (
 // addHealthHandlers adds the checks of this server. The gateway serves /restartz, which checks every shard.
 func (s *Server) addHealthHandlers(mux *http.ServeMux) {
 	mux.HandleFunc("GET /livez", s.serveLiveness)
-	mux.Handle("GET /readyz", s.newReadinessHandler(describeInabilityToServe))
+	mux.Handle("GET /readyz", s.requireApplicationsServed(s.newReadinessHandler(describeMissingRoutes)))
 	mux.Handle("GET /healthz", s.newReadinessHandler(s.describeUnfinishedCatchUp))
 }
 
@@ -82,12 +82,15 @@ func (s *Server) findUnreadyReason(ctx context.Context, check shardCheck) string
 	}
 }
 
-// describeInabilityToServe also keeps load balancers away from a standby and from a fenced cluster.
-func describeInabilityToServe(layout *wire.Layout, status *wire.NodeStatus) string {
-	if layout.RefusesApplications() {
-		return layout.DescribeRefusal()
+// requireApplicationsServed keeps load balancers away from a standby and from a fenced cluster.
+func (s *Server) requireApplicationsServed(next http.Handler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if layout := s.GetLayout(); layout.RefusesApplications() {
+			http.Error(writer, "not ready: "+layout.DescribeRefusal(), http.StatusServiceUnavailable)
+			return
+		}
+		next.ServeHTTP(writer, request)
 	}
-	return describeMissingRoutes(layout, status)
 }
 
 // describeMissingRoutes passes a server that can serve at least one shard.

@@ -43,7 +43,7 @@ func (r *restorer) restoreConsumers(ctx context.Context) error {
 		}
 		for _, consumer := range r.metadata.consumers {
 			table.Consumers = slices.DeleteFunc(table.Consumers, func(c *wire.Consumer) bool { return c.Name == consumer.Name })
-			table.Consumers = append(table.Consumers, r.newExpiredConsumer(consumer))
+			table.Consumers = append(table.Consumers, NewExpiredConsumer(consumer))
 		}
 		slices.SortFunc(table.Consumers, func(a, b *wire.Consumer) int { return strings.Compare(a.Name, b.Name) })
 		return errors.Join(tx.Put(keyspace.ConsumerTableKey, wire.Encode(table)), tx.Put(keyspace.ConsumerDefinitionsKey, nil))
@@ -51,16 +51,21 @@ func (r *restorer) restoreConsumers(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	message := "the restored consumers are expired, and deliver nothing; reset each one, and then reload its data from an export:"
-	for _, consumer := range r.metadata.consumers {
-		message += "\n  " + formatResetCommand(consumer)
-	}
-	r.progress.Report(message)
+	r.progress.Report(DescribeExpiredConsumers("the restored", r.metadata.consumers))
 	return nil
 }
 
-// newExpiredConsumer replaces the cluster ID, so that the cursor has expired in the backup's own cluster too.
-func (r *restorer) newExpiredConsumer(source *wire.Consumer) *wire.Consumer {
+// DescribeExpiredConsumers returns a message that starts with determiner, and has the commands that reset consumers.
+func DescribeExpiredConsumers(determiner string, consumers []*wire.Consumer) string {
+	message := determiner + " consumers are expired, and deliver nothing; reset each one, and then reload its data from an export:"
+	for _, consumer := range consumers {
+		message += "\n  " + formatResetCommand(consumer)
+	}
+	return message
+}
+
+// NewExpiredConsumer replaces the cluster ID, so that the cursor has expired in the backup's own cluster too.
+func NewExpiredConsumer(source *wire.Consumer) *wire.Consumer {
 	cursor, _, _ := feedcursor.Parse(source.Cursor) // any value will do
 	return &wire.Consumer{
 		Name: source.Name, Owner: source.Owner, Prefixes: source.Prefixes, IsShared: source.IsShared,

@@ -12,6 +12,7 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/backup"
 	"github.com/dalmoor-freight/qgraph/internal/admin/bulk"
+	"github.com/dalmoor-freight/qgraph/internal/base/feedcursor"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/changefeed"
 	"github.com/dalmoor-freight/qgraph/internal/client/session"
@@ -34,23 +35,14 @@ type Cluster struct {
 	config session.Config
 }
 
-// Connect returns a Cluster, which the caller closes. config.ClusterID may be 0.
+// Connect returns a Cluster, which the caller closes. config.ClusterID must be set.
 func Connect(ctx context.Context, config session.Config) (*Cluster, error) {
 	config.IsMaintenance = true
 	connected, err := session.Connect(ctx, config)
 	if err != nil {
 		return nil, err
 	}
-	if config.ClusterID != 0 {
-		return &Cluster{Session: connected, ID: config.ClusterID, config: config}, nil
-	}
-	defer connected.Close()
-	sessionServer, err := connected.GetSessionServer(ctx)
-	if err != nil {
-		return nil, err
-	}
-	config.ClusterID = sessionServer.ClusterID
-	return Connect(ctx, config)
+	return &Cluster{Session: connected, ID: config.ClusterID, config: config}, nil
 }
 
 // connectRemote returns the cluster that remote describes, which the caller closes, and its layout.
@@ -130,6 +122,15 @@ func (c *Cluster) runTransaction(ctx context.Context, function func(*txn.Tx) err
 // snapshot's barrier.
 func (c *Cluster) captureSnapshot(ctx context.Context, use func(*backup.Capture) error) error {
 	return backup.RetryInterrupted(func() error { return backup.WithCapture(ctx, c.Session, use) })
+}
+
+// takeCut returns the cursor of a snapshot.
+func (c *Cluster) takeCut(ctx context.Context) (cursor string, err error) {
+	err = c.captureSnapshot(ctx, func(captured *backup.Capture) error {
+		cursor = feedcursor.NewAfter(captured.GetCut()).Format(captured.ClusterID)
+		return nil
+	})
+	return cursor, err
 }
 
 // readValue returns nil for an absent object.

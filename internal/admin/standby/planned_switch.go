@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/dalmoor-freight/qgraph/internal/admin/backup"
-	"github.com/dalmoor-freight/qgraph/internal/base/feedcursor"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
@@ -54,7 +52,7 @@ func (p *plannedSwitch) run(ctx context.Context) error {
 			return err
 		}
 	}
-	if _, err := p.takeCut(ctx); err != nil {
+	if _, err := p.primary.takeCut(ctx); err != nil {
 		return fmt.Errorf("confirm the fence: %w; run the same command again", err)
 	}
 	return nil
@@ -107,7 +105,7 @@ func (p *plannedSwitch) fencePrimary(ctx context.Context, layout *wire.Layout) e
 func (p *plannedSwitch) prepareHandover(ctx context.Context, started *replicator, paused *wire.Layout) error {
 	cutCtx, cancel := context.WithTimeout(ctx, pauseTimeout)
 	defer cancel()
-	cut, err := p.takeCut(cutCtx)
+	cut, err := p.primary.takeCut(cutCtx)
 	if err != nil {
 		return fmt.Errorf("take the primary's last cut: %w", err)
 	}
@@ -125,14 +123,6 @@ func (p *plannedSwitch) prepareHandover(ctx context.Context, started *replicator
 		stored.Handover = found
 		return nil
 	})
-}
-
-func (p *plannedSwitch) takeCut(ctx context.Context) (cursor string, err error) {
-	err = p.primary.captureSnapshot(ctx, func(captured *backup.Capture) error {
-		cursor = feedcursor.NewAfter(captured.GetCut()).Format(captured.ClusterID)
-		return nil
-	})
-	return cursor, err
 }
 
 // checkIndexes fails unless every index of the primary is ready in both clusters, or has failed there.

@@ -37,7 +37,9 @@ func Promote(ctx context.Context, target *Cluster, options PromotionOptions) (*w
 	case layout.IsFenced() && !options.AcceptsLoss:
 		return nil, fmt.Errorf("%s; only if that cluster is lost, add --accept-loss, which gives up all that it has committed", layout.DescribeRefusal())
 	case layout.IsFenced():
-		return target.changeRole(ctx, layout, func(change *wire.ClusterRoleChange) { raiseTerm(layout, change.Role, &wire.Succession{Former: layout.Fence}) })
+		return target.changeRole(ctx, layout, func(change *wire.ClusterRoleChange) {
+			raiseTerm(layout, change.Role, &wire.Succession{Former: layout.Fence})
+		})
 	case layout.IsFrozen():
 		options.Report("cancelling the switch to the standby")
 		return target.changeRole(ctx, layout, func(change *wire.ClusterRoleChange) { change.Role.IsPaused = false })

@@ -65,5 +65,10 @@ func (l *Layout) DescribeAsRemote() *RemoteCluster {
 	return remote
 }
 
+// NewDefaultRetention returns the limits that apply unless an operator chooses others.
+func NewDefaultRetention() *ChangeRetention {
+	return &ChangeRetention{MaxAgeMs: uint64(DefaultRetentionAge.Milliseconds()), MaxBytes: DefaultRetentionBytes}
+}
+
 // StandbyLagGauge is the gauge of NodeStatus with the age of StandbyProgress.CurrentAtMs.
 const StandbyLagGauge = "standby_lag_milliseconds"

@@ -65,6 +65,9 @@ func Connect(ctx context.Context, config Config) (*Session, error) {
 	if config.Token != "" && config.TokenSource != nil {
 		return nil, fmt.Errorf("%w: Config has both Token and TokenSource", txn.ErrInvalid)
 	}
+	if clusterID, isMaintenance := ctx.Value(maintenanceKey{}).(uint64); isMaintenance {
+		config.IsMaintenance, config.ClusterID = true, clusterID
+	}
 	s := &Session{config: config, startedAt: time.Now()}
 	s.Pool = connpool.New(connpool.Config{
 		Addresses: config.Addresses, CacheBytes: config.CacheBytes,
