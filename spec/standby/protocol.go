@@ -206,7 +206,9 @@ func (m *model) visitRunSteps(current *state, index uint8, step stepFunc) {
 	}
 	switch r := current.runs[index]; r.phase {
 	case pausing:
-		advance("pauses", func(r *run, _, primary *cluster) bool { return editLayout(r, primary, func() { primary.isPaused = true }) })
+		advance("pauses", func(r *run, _, primary *cluster) bool {
+			return editLayout(r, primary, func() { primary.isPaused = true })
+		})
 	case cutting:
 		advance("takes the cut", func(r *run, _, primary *cluster) bool {
 			if m.mutation != CutWithoutBarrier { // R1

@@ -188,7 +188,11 @@ func (r commandRunner) writeFleetMetadata() {
 	for _, change := range [][2]string{{"revoke", "carol"}, {"revoke", "dave"}, {"unrevoke", "dave"}} {
 		requireNoError(r.t, r.changeRevocation(change[0], change[1]))
 	}
-	r.mustRun("function", "deploy", writeReleaseModule(r.t, fleetSource))
+	writeModule := writeReleaseModule
+	if r.binary == clustertest.BuildBinary(r.t) {
+		writeModule = writeUserModule
+	}
+	r.mustRun("function", "deploy", writeModule(r.t, fleetSource))
 	r.mustRun("function", "remove", "removed")
 	for _, key := range groupedKeys {
 		r.mustRun("put", key, "red", "--group=depot")

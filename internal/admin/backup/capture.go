@@ -6,19 +6,21 @@ import (
 	"fmt"
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/bulk"
+	"github.com/dalmoor-freight/qgraph/internal/client/session"
 	"github.com/dalmoor-freight/qgraph/internal/client/snapshot"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
 
-// ReadObjects passes every object of the snapshot to visit, system objects included. It may be called once, instead of WriteBackup.
-func (c *Capture) ReadObjects(ctx context.Context, visit ChunkVisitor) error {
-	return readCapturedShards(ctx, c.Snapshot, SilentProgress{}, visit)
+// ReadObjects passes every object of taken to visit, system objects included.
+func ReadObjects(ctx context.Context, taken *snapshot.Snapshot, visit ChunkVisitor) error {
+	return readCapturedShards(ctx, taken, SilentProgress{}, visit)
 }
 
-// RetryInterrupted is bulk.Retry for an action that takes a snapshot, which a failure of a server interrupts.
-func RetryInterrupted(action func() error) error {
+// WithBarrier takes a snapshot at a barrier, and keeps it while use runs. It starts again, as bulk.Retry does, if the failure
+// of a server interrupts that. Every leader knows of an earlier refusal of writes in the layout when it answers the barrier.
+func WithBarrier(ctx context.Context, connected *session.Session, use func(*snapshot.Snapshot) error) error {
 	return bulk.Retry(func() error {
-		err := action()
+		err := withSnapshot(ctx, snapshot.Config{Runtime: connected}, use)
 		if errors.Is(err, snapshot.ErrInterrupted) {
 			return fmt.Errorf("%w: %w", txn.ErrUnavailable, err)
 		}

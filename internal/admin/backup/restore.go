@@ -11,7 +11,6 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/session"
 	"github.com/dalmoor-freight/qgraph/internal/client/snapshot"
-	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
 
 // A restore takes these steps, and another run continues after an interruption at any of them:
@@ -186,8 +185,8 @@ func (r *restorer) checkUnused(ctx context.Context) error {
 }
 
 func (r *restorer) checkEmpty(ctx context.Context) error {
-	return bulk.Retry(func() error {
-		err := readSnapshot(ctx, r.session, "", "", SilentProgress{}, func(objects []*wire.SnapshotObject) error {
+	return WithBarrier(ctx, r.session, func(taken *snapshot.Snapshot) error {
+		return ReadObjects(ctx, taken, func(_ int, objects []*wire.SnapshotObject) error {
 			for _, object := range objects {
 				if isDataKey(object.Key) {
 					return newNotEmptyError(object.Key)
@@ -195,10 +194,6 @@ func (r *restorer) checkEmpty(ctx context.Context) error {
 			}
 			return nil
 		})
-		if errors.Is(err, snapshot.ErrInterrupted) {
-			return fmt.Errorf("%w: %w", txn.ErrUnavailable, err)
-		}
-		return err
 	})
 }
 

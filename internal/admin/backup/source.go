@@ -34,12 +34,6 @@ func runConcurrently(ctx context.Context, limit, count int, visit func(context.C
 	return ctx.Err()
 }
 
-// readSnapshot passes the objects with keys in [start, end) to visit, concurrently, in chunks.
-func readSnapshot(ctx context.Context, connected *session.Session, start, end string, progress Progress, visit func([]*wire.SnapshotObject) error) error {
-	config := snapshot.Config{Runtime: connected, Start: start, End: end}
-	return readShards(ctx, config, progress, func(_ int, objects []*wire.SnapshotObject) error { return visit(objects) })
-}
-
 // ChunkVisitor receives some objects of a shard. It is called concurrently.
 type ChunkVisitor func(shard int, objects []*wire.SnapshotObject) error
 

@@ -12,10 +12,10 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/backup"
 	"github.com/dalmoor-freight/qgraph/internal/admin/bulk"
-	"github.com/dalmoor-freight/qgraph/internal/base/feedcursor"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/changefeed"
 	"github.com/dalmoor-freight/qgraph/internal/client/session"
+	"github.com/dalmoor-freight/qgraph/internal/client/snapshot"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
 
@@ -118,19 +118,18 @@ func (c *Cluster) runTransaction(ctx context.Context, function func(*txn.Tx) err
 	return bulk.Retry(func() error { return c.Engine.Run(ctx, systemOptions, function) })
 }
 
-// captureSnapshot passes a snapshot to use. Every leader has the layout of the last changeRole before it answers that
-// snapshot's barrier.
-func (c *Cluster) captureSnapshot(ctx context.Context, use func(*backup.Capture) error) error {
-	return backup.RetryInterrupted(func() error { return backup.WithCapture(ctx, c.Session, use) })
-}
-
-// takeCut returns the cursor of a snapshot.
+// takeCut returns the cursor of a barrier, which also tells every leader of the last changeRole.
 func (c *Cluster) takeCut(ctx context.Context) (cursor string, err error) {
-	err = c.captureSnapshot(ctx, func(captured *backup.Capture) error {
-		cursor = feedcursor.NewAfter(captured.GetCut()).Format(captured.ClusterID)
+	err = backup.WithBarrier(ctx, c.Session, func(taken *snapshot.Snapshot) error {
+		cursor = taken.FormatCursor()
 		return nil
 	})
 	return cursor, err
+}
+
+// readObjects passes the objects at a barrier to visit. It may pass an object again.
+func (c *Cluster) readObjects(ctx context.Context, visit backup.ChunkVisitor) error {
+	return backup.WithBarrier(ctx, c.Session, func(taken *snapshot.Snapshot) error { return backup.ReadObjects(ctx, taken, visit) })
 }
 
 // readValue returns nil for an absent object.

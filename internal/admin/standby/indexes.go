@@ -31,6 +31,14 @@ func listReadyIndexes(registry index.Registry) []*wire.CatalogIndex {
 	return slices.DeleteFunc(registry.ListDeclared(), func(listed *wire.CatalogIndex) bool { return listed.State != wire.IndexState_INDEX_STATE_READY })
 }
 
+// isSameIndex compares definitions of two clusters, whose shard counts may differ.
+func isSameIndex(first, second *wire.IndexDefinition) bool {
+	if first = first.CloneVT(); first.PartitionBy != "" {
+		first.PartitionCount = second.PartitionCount
+	}
+	return wire.Equal(first, second)
+}
+
 // editRegistry stores the standby's registry if edit changes it.
 func (s controlStore) editRegistry(ctx context.Context, edit func(tx *txn.Tx, own index.Registry) error) error {
 	return s.runAsOwner(ctx, func(tx *txn.Tx) error {
@@ -50,7 +58,7 @@ func (s controlStore) editRegistry(ctx context.Context, edit func(tx *txn.Tx, ow
 func (s controlStore) dropOtherIndexes(ctx context.Context, kept []*wire.CatalogIndex) error {
 	err := s.editRegistry(ctx, func(_ *txn.Tx, own index.Registry) error {
 		for _, record := range own.Records {
-			isKept := slices.ContainsFunc(kept, func(listed *wire.CatalogIndex) bool { return wire.Equal(listed.Definition, record.Definition) })
+			isKept := slices.ContainsFunc(kept, func(listed *wire.CatalogIndex) bool { return isSameIndex(listed.Definition, record.Definition) })
 			record.IsDropped = record.IsDropped || !isKept
 		}
 		return nil
@@ -65,13 +73,17 @@ func (s controlStore) dropOtherIndexes(ctx context.Context, kept []*wire.Catalog
 // declareIndexes declares those of the primary's indexes that selectIndexes returns. It declares a failed one again: its
 // build may have seen a partly applied cut.
 func (s controlStore) declareIndexes(ctx context.Context, selectIndexes func(index.Registry) []*wire.CatalogIndex) error {
+	sessionServer, err := s.GetSessionServer(ctx)
+	if err != nil {
+		return err
+	}
 	return s.editRegistry(ctx, func(tx *txn.Tx, own index.Registry) error {
 		primary, err := readRegistry(tx, shadowRegistryKey)
 		if err != nil {
 			return err
 		}
 		for _, listed := range selectIndexes(primary) {
-			id, failure := own.RestoreIndex(listed.Definition)
+			id, failure := own.RestoreIndex(listed.Definition, sessionServer.ShardCount)
 			if failure.GetCode() == wire.Code_CODE_TOO_LARGE { // dropped indexes still count, so a later call succeeds
 				continue
 			} else if failure != nil {

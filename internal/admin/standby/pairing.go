@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/dalmoor-freight/qgraph/internal/admin/backup"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
@@ -106,14 +105,12 @@ func (s controlStore) createControl(ctx context.Context) error {
 
 // checkEmpty returns errNotEmpty if the cluster has an application's object.
 func (c *Cluster) checkEmpty(ctx context.Context) error {
-	return c.captureSnapshot(ctx, func(captured *backup.Capture) error {
-		return captured.ReadObjects(ctx, func(_ int, objects []*wire.SnapshotObject) error {
-			for _, object := range objects {
-				if !strings.HasPrefix(object.Key, keyspace.SystemPrefix) {
-					return fmt.Errorf("%w: cluster %016x serves applications, and has the key %q; a standby starts as a new cluster", errNotEmpty, c.ID, object.Key)
-				}
+	return c.readObjects(ctx, func(_ int, objects []*wire.SnapshotObject) error {
+		for _, object := range objects {
+			if !strings.HasPrefix(object.Key, keyspace.SystemPrefix) {
+				return fmt.Errorf("%w: cluster %016x serves applications, and has the key %q; a standby starts as a new cluster", errNotEmpty, c.ID, object.Key)
 			}
-			return nil
-		})
+		}
+		return nil
 	})
 }

@@ -137,7 +137,7 @@ func (p *plannedSwitch) checkIndexes(ctx context.Context) error {
 	}
 	for _, status := range expected {
 		isReady := func(other *wire.IndexStatus) bool {
-			return other.State == wire.IndexState_INDEX_STATE_READY && wire.Equal(other.Definition, status.Definition)
+			return other.State == wire.IndexState_INDEX_STATE_READY && isSameIndex(other.Definition, status.Definition)
 		}
 		if status.State == wire.IndexState_INDEX_STATE_BUILDING || isReady(status) && !slices.ContainsFunc(actual, isReady) {
 			return fmt.Errorf("index %q is not ready in both clusters yet; wait until it is built", status.Definition.Name)

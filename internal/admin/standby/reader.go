@@ -39,6 +39,7 @@ type window struct {
 	// currentAt, unless it is zero, precedes the acknowledgement of every commit after cursor.
 	currentAt       time.Time
 	changesMetadata atomic.Bool
+	registryContent []byte // of the last change of shadowRegistryKey, or nil
 }
 
 // feedReader reads the primary's feed into windows.
@@ -174,6 +175,8 @@ func (r *feedReader) addChanges(changes []*wire.FeedChange, into *window) error 
 			change.Content = backup.RenewIdempotencyRecord(change.Key, change.Content, r.getStandbyTime())
 			if strings.HasPrefix(change.Key, keyspace.MetadataPrefix) {
 				into.changesMetadata.Store(true)
+			} else if change.Key == shadowRegistryKey { // only one partition has that key
+				into.registryContent = change.Content
 			}
 		}
 		into.set.Add(change)

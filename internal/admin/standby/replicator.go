@@ -141,9 +141,9 @@ func (r *replicator) finishStart(ctx context.Context, applier *changeset.Applier
 func (r *replicator) applyWindows(ctx context.Context, applier *changeset.Applier, windows <-chan *window) error {
 	indexesDeclaredAt, isFirst := time.Now(), true
 	for next := range windows {
-		registry := next.set.Find(shadowRegistryKey)
+		registry := next.registryContent
 		if registry != nil {
-			if err := r.dropUnreadyIndexes(ctx, registry.Content); err != nil {
+			if err := r.dropUnreadyIndexes(ctx, registry); err != nil {
 				return err
 			}
 		}

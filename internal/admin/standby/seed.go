@@ -7,7 +7,6 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/backup"
 	"github.com/dalmoor-freight/qgraph/internal/admin/bulk"
-	"github.com/dalmoor-freight/qgraph/internal/base/feedcursor"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
@@ -19,11 +18,11 @@ func (r *replicator) seedStandby(ctx context.Context) (cursor string, _ error) {
 		return "", fmt.Errorf("delete the standby's former objects: %w", err)
 	}
 	err := backup.WithCapture(ctx, r.primary.Session, func(captured *backup.Capture) error {
-		cursor = feedcursor.NewAfter(captured.GetCut()).Format(captured.ClusterID)
+		cursor = captured.FormatCursor()
 		r.progress.update(func(p *wire.StandbyProgress) {
 			p.CurrentAtMs, p.SeededObjectCount, p.Error = captured.StartedAt.UnixMilli(), 0, ""
 		})
-		return captured.ReadObjects(ctx, func(_ int, objects []*wire.SnapshotObject) error {
+		return backup.ReadObjects(ctx, captured.Snapshot, func(_ int, objects []*wire.SnapshotObject) error {
 			var updates []bulk.Update
 			for _, object := range objects {
 				if err := checkStillPrimary(object.Key, object.Content); err != nil {
@@ -60,16 +59,14 @@ func (r *replicator) deleteObjects(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return r.store.captureSnapshot(ctx, func(captured *backup.Capture) error {
-		return captured.ReadObjects(ctx, func(_ int, objects []*wire.SnapshotObject) error {
-			var deletions []bulk.Update
-			for _, object := range objects {
-				if translateKey(object.Key) == object.Key || strings.HasPrefix(object.Key, shadowPrefix) {
-					deletions = append(deletions, bulk.Update{SnapshotObject: &wire.SnapshotObject{Key: object.Key}, IsDeleted: true})
-				}
+	return r.store.readObjects(ctx, func(_ int, objects []*wire.SnapshotObject) error {
+		var deletions []bulk.Update
+		for _, object := range objects {
+			if translateKey(object.Key) == object.Key || strings.HasPrefix(object.Key, shadowPrefix) {
+				deletions = append(deletions, bulk.Update{SnapshotObject: &wire.SnapshotObject{Key: object.Key}, IsDeleted: true})
 			}
-			return r.writeUpdates(ctx, deletions)
-		})
+		}
+		return r.writeUpdates(ctx, deletions)
 	})
 }
 
