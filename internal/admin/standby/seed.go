@@ -17,34 +17,42 @@ func (r *replicator) seedStandby(ctx context.Context) (cursor string, _ error) {
 	if err := r.deleteObjects(ctx); err != nil {
 		return "", fmt.Errorf("delete the standby's former objects: %w", err)
 	}
-	err := backup.WithCapture(ctx, r.primary.Session, func(captured *backup.Capture) error {
+	loader, err := bulk.NewLoader(ctx, r.store.Session, systemOptions, func(objectCount int) {
+		r.progress.update(func(p *wire.StandbyProgress) { p.SeededObjectCount += uint64(objectCount) })
+	})
+	if err != nil {
+		return "", err
+	}
+	defer loader.Close()
+	loader.CheckBatch = r.store.checkOwner
+	err = backup.WithCapture(ctx, r.primary.Session, func(captured *backup.Capture) error {
 		cursor = captured.FormatCursor()
 		r.progress.update(func(p *wire.StandbyProgress) {
 			p.CurrentAtMs, p.SeededObjectCount, p.Error = captured.StartedAt.UnixMilli(), 0, ""
 		})
-		return backup.ReadObjects(ctx, captured.Snapshot, func(_ int, objects []*wire.SnapshotObject) error {
-			var updates []bulk.Update
-			for _, object := range objects {
-				if err := checkStillPrimary(object.Key, object.Content); err != nil {
-					return err
-				}
-				if object.Key = translateKey(object.Key); object.Key != "" {
-					object.Content = backup.RenewIdempotencyRecord(object.Key, object.Content, r.store.GetClusterTime())
-					updates = append(updates, bulk.Update{SnapshotObject: object, ReplacesCounters: len(object.Counters) > 0})
-				}
-			}
-			defer r.progress.update(func(p *wire.StandbyProgress) { p.SeededObjectCount += uint64(len(updates)) })
-			return r.writeUpdates(ctx, updates)
-		})
+		return backup.ReadObjects(ctx, captured.Snapshot, func(_ int, objects []*wire.SnapshotObject) error { return r.loadObjects(loader, objects) })
 	})
+	if err == nil {
+		err = loader.Flush()
+	}
 	if err != nil {
 		return "", fmt.Errorf("copy the primary's objects: %w", err)
 	}
 	return cursor, nil
 }
 
-func (r *replicator) writeUpdates(ctx context.Context, updates []bulk.Update) error {
-	return bulk.WriteUpdates(ctx, r.store.Session, systemOptions, r.store.checkOwner, updates)
+func (r *replicator) loadObjects(loader *bulk.Loader, objects []*wire.SnapshotObject) error {
+	var translated []*wire.SnapshotObject
+	for _, object := range objects {
+		if err := checkStillPrimary(object.Key, object.Content); err != nil {
+			return err
+		}
+		if object.Key = translateKey(object.Key); object.Key != "" {
+			object.Content = backup.RenewIdempotencyRecord(object.Key, object.Content, r.store.GetClusterTime())
+			translated = append(translated, object)
+		}
+	}
+	return loader.AddBackedUp(translated)
 }
 
 // deleteObjects deletes all that the standby gets from a primary. Servers keep their copies of the metadata until the seeding ends.
@@ -66,7 +74,7 @@ func (r *replicator) deleteObjects(ctx context.Context) error {
 				deletions = append(deletions, bulk.Update{SnapshotObject: &wire.SnapshotObject{Key: object.Key}, IsDeleted: true})
 			}
 		}
-		return r.writeUpdates(ctx, deletions)
+		return bulk.WriteUpdates(ctx, r.store.Session, systemOptions, r.store.checkOwner, deletions)
 	})
 }
 
