@@ -40,17 +40,20 @@ func (c *Client) getFeed() changefeed.Client { return changefeed.Client{Runtime:
 // ReadChanges returns the transactions after options.After: whole, and each after all that it depends on. It fails with
 // ErrCursorExpired if some are no longer retained, and with ErrUnavailable while any shard is.
 func (c *Client) ReadChanges(ctx context.Context, options ChangesOptions) (ChangePage, error) {
-	limit, err := convertLimit(options.Limit)
-	if err != nil {
-		return ChangePage{}, err
+	if min(options.Limit, options.Partition, options.Partitions) < 0 {
+		return ChangePage{}, fmt.Errorf("%w: Limit is %d, Partition is %d and Partitions is %d, but none may be negative",
+			ErrInvalid, options.Limit, options.Partition, options.Partitions)
 	}
 	page, err := c.getFeed().ReadPage(ctx, &wire.ReadFeedRequest{
-		After: options.After, Prefixes: options.Prefixes, Limit: limit, WaitMs: changefeed.ConvertDuration(options.Wait),
+		After: options.After, Through: options.Through, SinceUs: changefeed.ConvertSince(options.Since),
+		Key: options.Key, Prefixes: options.Prefixes, ExcludedPrefixes: options.ExcludedPrefixes,
+		PartitionIndex: convertCount(options.Partition), PartitionCount: convertCount(options.Partitions),
+		Limit: convertCount(options.Limit), WaitMs: changefeed.ConvertDuration(options.Wait),
 	})
 	if err != nil {
 		return ChangePage{}, err
 	}
-	transactions, err := exportTransactions(page)
+	transactions, err := exportTransactions(page, options.Partition)
 	return ChangePage{Transactions: transactions, Cursor: strings.Clone(page.Cursor), HasMore: page.HasMore}, err
 }
 
@@ -61,11 +64,12 @@ func (c *Client) GetLatestCursor(ctx context.Context) (string, error) {
 }
 
 // Changes iterates over the transactions after options.After, and then over new ones. It waits while servers are
-// unavailable. Its last element has an error, such as that of ctx.
+// unavailable. Its last element has an error, such as that of ctx, unless it has reached options.Through.
 func (c *Client) Changes(ctx context.Context, options ChangesOptions) iter.Seq2[CommittedTransaction, error] {
 	return func(yield func(CommittedTransaction, error) bool) {
 		// The first read does not wait, so that a repetition of it cannot move CursorLatest far.
-		for next := (ChangesOptions{After: options.After, Prefixes: options.Prefixes, Limit: options.Limit}); ; next.Wait = pollWait {
+		next := options
+		for next.Wait = 0; ; next.Wait = pollWait {
 			var page ChangePage
 			err := c.getFeed().OutlastOutages(ctx, func() (err error) {
 				page, err = c.ReadChanges(ctx, next)
@@ -80,20 +84,18 @@ func (c *Client) Changes(ctx context.Context, options ChangesOptions) iter.Seq2[
 					return
 				}
 			}
-			next.After = page.Cursor
+			if next.After = page.Cursor; options.Through != "" && !page.HasMore {
+				return
+			}
 		}
 	}
 }
 
-func convertLimit(limit int) (uint32, error) {
-	if limit < 0 {
-		return 0, fmt.Errorf("%w: Limit is %d, but must not be negative", ErrInvalid, limit)
-	}
-	return uint32(min(limit, math.MaxInt32)), nil
-}
+// convertCount takes a count that is not negative.
+func convertCount(count int) uint32 { return uint32(min(count, math.MaxInt32)) }
 
 // exportTransactions copies every string, so that none keeps the whole page alive.
-func exportTransactions(page *wire.FeedPage) ([]CommittedTransaction, error) {
+func exportTransactions(page *wire.FeedPage, partition int) ([]CommittedTransaction, error) {
 	transactions := make([]CommittedTransaction, len(page.Transactions))
 	for i, t := range page.Transactions {
 		changes := make([]Change, len(t.Changes))
@@ -106,6 +108,7 @@ func exportTransactions(page *wire.FeedPage) ([]CommittedTransaction, error) {
 		}
 		transactions[i] = CommittedTransaction{
 			Cursor: strings.Clone(t.Cursor), Time: time.UnixMicro(t.WallTimeUs), Principal: strings.Clone(t.Principal), Changes: changes,
+			Partition: partition,
 		}
 	}
 	return transactions, nil

@@ -22,6 +22,8 @@ type CommittedTransaction struct {
 	Time time.Time
 	// Principal names the credential that committed, or that called the function. It is "-" without TLS.
 	Principal string
+	// Partition is the index of the partition whose changes it has, or 0 without partitions.
+	Partition int
 	// Changes has one element per object, in key order.
 	Changes []Change
 }
@@ -41,10 +43,22 @@ type Change struct {
 // ChangesOptions selects transactions of the change feed.
 type ChangesOptions struct {
 	// After is a cursor, CursorEarliest or CursorLatest. The last gives an empty page, unless Wait is set.
+	// It may be empty if Since is set.
 	After string
+	// Through, unless it is empty, is a cursor at which the feed ends.
+	Through string
+	// Since omits the transactions with an earlier Time. Without After, the read fails with ErrCursorExpired unless all later ones are retained.
+	Since time.Time
+	// Key selects the changes of one key. Servers find them by an index.
+	Key string
+	// Partition and Partitions select the changes of the keys in one partition, from 0 to Partitions-1. Each of up to 256 partitions
+	// may be read concurrently. Zero Partitions means the whole feed.
+	Partition, Partitions int
 	// Prefixes selects the changes whose keys start with one, and omits the transactions without such a change.
 	// Empty means every key that the client may read.
 	Prefixes []string
+	// ExcludedPrefixes omits the changes whose keys start with one, even if Prefixes selects them.
+	ExcludedPrefixes []string
 	// Limit is the most transactions in a page. Zero means about 1 MiB of them.
 	Limit int
 	// Wait is how long ReadChanges waits for a first transaction, at most 20 s.
@@ -56,7 +70,7 @@ type ChangePage struct {
 	Transactions []CommittedTransaction
 	// Cursor is where the next read starts. It advances past other keys' transactions too.
 	Cursor string
-	// HasMore is false only if Cursor follows every transaction that had committed before the call.
+	// HasMore is false only if Cursor follows every transaction that had committed before the call or, with Through, has reached that.
 	HasMore bool
 }
 
@@ -75,6 +89,11 @@ type ConsumerOptions struct {
 	After string
 	// Prefixes is as in ChangesOptions, but empty means every key. Whoever uses the consumer must be able to read them.
 	Prefixes []string
+	// ExcludedPrefixes is as in ChangesOptions.
+	ExcludedPrefixes []string
+	// Partitions divides the keys among up to 256 partitions, each with its own cursor and batch. A transaction that changes
+	// keys of several comes once in each, with only that partition's changes. Zero means one. It excludes Shared.
+	Partitions int
 	// Shared lets several calls of Consume hold batches at once. Order is then kept only between transactions that
 	// change the same key. Otherwise they take turns.
 	Shared bool
@@ -85,10 +104,11 @@ type ConsumerOptions struct {
 
 // Consumer describes a consumer of the change feed.
 type Consumer struct {
-	Name, Owner string
-	Prefixes    []string
-	Shared      bool
-	// Cursor follows only acknowledged transactions.
+	Name, Owner                string
+	Prefixes, ExcludedPrefixes []string
+	Shared                     bool
+	Partitions                 int // at least 1
+	// Cursor follows only acknowledged transactions. With partitions, it is that of the slowest.
 	Cursor string
 	// Lag is the time from Cursor to the cluster's last commit.
 	Lag time.Duration
@@ -100,6 +120,8 @@ type Consumer struct {
 type ConsumeOptions struct {
 	// Limit is the most transactions in a batch. Zero means 100.
 	Limit int
+	// Partitions has the indexes of the partitions to consume. Empty means all.
+	Partitions []int
 	// StopWhenIdle makes Consume return nil once no transaction is available, instead of waiting for one.
 	StopWhenIdle bool
 }

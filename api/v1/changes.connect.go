@@ -67,7 +67,7 @@ type ChangeServiceClient interface {
 	Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error)
 	// Renew starts a lease's timeout again. It fails as Acknowledge does.
 	Renew(context.Context, *RenewRequest) (*RenewResponse, error)
-	// CreateConsumer creates a consumer. If that exists with the same prefixes and sharing, it keeps its cursor.
+	// CreateConsumer creates a consumer. If that exists with the same prefixes, sharing and partitions, it keeps its cursor.
 	CreateConsumer(context.Context, *CreateConsumerRequest) (*CreateConsumerResponse, error)
 	// DeleteConsumer removes a consumer.
 	DeleteConsumer(context.Context, *DeleteConsumerRequest) (*DeleteConsumerResponse, error)
@@ -233,7 +233,7 @@ type ChangeServiceHandler interface {
 	Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error)
 	// Renew starts a lease's timeout again. It fails as Acknowledge does.
 	Renew(context.Context, *RenewRequest) (*RenewResponse, error)
-	// CreateConsumer creates a consumer. If that exists with the same prefixes and sharing, it keeps its cursor.
+	// CreateConsumer creates a consumer. If that exists with the same prefixes, sharing and partitions, it keeps its cursor.
 	CreateConsumer(context.Context, *CreateConsumerRequest) (*CreateConsumerResponse, error)
 	// DeleteConsumer removes a consumer.
 	DeleteConsumer(context.Context, *DeleteConsumerRequest) (*DeleteConsumerResponse, error)

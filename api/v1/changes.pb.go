@@ -159,11 +159,19 @@ func (x *Change) GetAdds() map[string]int64 {
 }
 
 type ReadChangesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	After         string                 `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`                  // a cursor, "earliest" or "latest"
-	Prefixes      []string               `protobuf:"bytes,2,rep,name=prefixes,proto3" json:"prefixes,omitempty"`            // empty: every key that the caller may read
-	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`                 // of transactions; 0: about 1 MiB of them
-	WaitMs        uint32                 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"` // how long to wait for a first transaction, at most 20,000
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	After    string                 `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`                  // a cursor, "earliest" or "latest"; it may be empty with since
+	Prefixes []string               `protobuf:"bytes,2,rep,name=prefixes,proto3" json:"prefixes,omitempty"`            // empty: every key that the caller may read
+	Limit    uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`                 // of transactions; 0: about 1 MiB of them
+	WaitMs   uint32                 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"` // how long to wait for a first transaction, at most 20,000
+	Through  string                 `protobuf:"bytes,5,opt,name=through,proto3" json:"through,omitempty"`              // a cursor at which the feed ends; has_more is then false only there
+	// RFC 3339: omit the transactions with an earlier time. Without after, all later ones must be retained.
+	Since            string   `protobuf:"bytes,6,opt,name=since,proto3" json:"since,omitempty"`
+	Key              string   `protobuf:"bytes,7,opt,name=key,proto3" json:"key,omitempty"` // only the changes of this key, which servers find by an index
+	ExcludedPrefixes []string `protobuf:"bytes,8,rep,name=excluded_prefixes,json=excludedPrefixes,proto3" json:"excluded_prefixes,omitempty"`
+	// Only the changes of the keys in one partition, from 0 to partitions - 1. There are at most 256.
+	Partition     uint32 `protobuf:"varint,9,opt,name=partition,proto3" json:"partition,omitempty"`
+	Partitions    uint32 `protobuf:"varint,10,opt,name=partitions,proto3" json:"partitions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,6 +230,48 @@ func (x *ReadChangesRequest) GetLimit() uint32 {
 func (x *ReadChangesRequest) GetWaitMs() uint32 {
 	if x != nil {
 		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *ReadChangesRequest) GetThrough() string {
+	if x != nil {
+		return x.Through
+	}
+	return ""
+}
+
+func (x *ReadChangesRequest) GetSince() string {
+	if x != nil {
+		return x.Since
+	}
+	return ""
+}
+
+func (x *ReadChangesRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *ReadChangesRequest) GetExcludedPrefixes() []string {
+	if x != nil {
+		return x.ExcludedPrefixes
+	}
+	return nil
+}
+
+func (x *ReadChangesRequest) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *ReadChangesRequest) GetPartitions() uint32 {
+	if x != nil {
+		return x.Partitions
 	}
 	return 0
 }
@@ -292,6 +342,7 @@ type ReceiveRequest struct {
 	Limit         uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`                    // of transactions; 0: 100
 	WaitMs        uint32                 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`    // as in ReadChangesRequest
 	LeaseMs       uint32                 `protobuf:"varint,4,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"` // after which another Receive may get the transactions; 0: 30,000
+	Partition     *uint32                `protobuf:"varint,5,opt,name=partition,proto3,oneof" json:"partition,omitempty"`      // required if the consumer has several; each has its own lease
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,6 +401,13 @@ func (x *ReceiveRequest) GetWaitMs() uint32 {
 func (x *ReceiveRequest) GetLeaseMs() uint32 {
 	if x != nil {
 		return x.LeaseMs
+	}
+	return 0
+}
+
+func (x *ReceiveRequest) GetPartition() uint32 {
+	if x != nil && x.Partition != nil {
+		return *x.Partition
 	}
 	return 0
 }
@@ -679,16 +737,18 @@ func (*RenewResponse) Descriptor() ([]byte, []int) {
 }
 
 type Consumer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Owner         string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
-	Prefixes      []string               `protobuf:"bytes,3,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
-	Shared        bool                   `protobuf:"varint,4,opt,name=shared,proto3" json:"shared,omitempty"`
-	Cursor        string                 `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`             // every transaction through it is acknowledged
-	LagMs         uint32                 `protobuf:"varint,6,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"` // from cursor to the cluster's last commit
-	Expired       bool                   `protobuf:"varint,7,opt,name=expired,proto3" json:"expired,omitempty"`          // changes after cursor are no longer retained
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Name             string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Owner            string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	Prefixes         []string               `protobuf:"bytes,3,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	Shared           bool                   `protobuf:"varint,4,opt,name=shared,proto3" json:"shared,omitempty"`
+	Cursor           string                 `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`             // every transaction through it is acknowledged
+	LagMs            uint32                 `protobuf:"varint,6,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"` // from cursor to the cluster's last commit
+	Expired          bool                   `protobuf:"varint,7,opt,name=expired,proto3" json:"expired,omitempty"`          // changes after cursor are no longer retained
+	ExcludedPrefixes []string               `protobuf:"bytes,8,rep,name=excluded_prefixes,json=excludedPrefixes,proto3" json:"excluded_prefixes,omitempty"`
+	Partitions       uint32                 `protobuf:"varint,9,opt,name=partitions,proto3" json:"partitions,omitempty"` // at least 1; cursor is that of the slowest
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Consumer) Reset() {
@@ -770,6 +830,20 @@ func (x *Consumer) GetExpired() bool {
 	return false
 }
 
+func (x *Consumer) GetExcludedPrefixes() []string {
+	if x != nil {
+		return x.ExcludedPrefixes
+	}
+	return nil
+}
+
+func (x *Consumer) GetPartitions() uint32 {
+	if x != nil {
+		return x.Partitions
+	}
+	return 0
+}
+
 type CreateConsumerRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -780,9 +854,12 @@ type CreateConsumerRequest struct {
 	Owner  string `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`  // the principal that may use it; empty: the caller
 	Reset_ bool   `protobuf:"varint,6,opt,name=reset,proto3" json:"reset,omitempty"` // replace an existing consumer and its cursor
 	// As in DeleteConsumerRequest. It may be empty without reset, unless the name has ever been deleted.
-	ExpectedVersion string `protobuf:"bytes,7,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	ExpectedVersion  string   `protobuf:"bytes,7,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
+	ExcludedPrefixes []string `protobuf:"bytes,8,rep,name=excluded_prefixes,json=excludedPrefixes,proto3" json:"excluded_prefixes,omitempty"`
+	// Up to 256, each with its own cursor and lease. A transaction comes in each partition that has one of its keys, with only those.
+	Partitions    uint32 `protobuf:"varint,9,opt,name=partitions,proto3" json:"partitions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateConsumerRequest) Reset() {
@@ -862,6 +939,20 @@ func (x *CreateConsumerRequest) GetExpectedVersion() string {
 		return x.ExpectedVersion
 	}
 	return ""
+}
+
+func (x *CreateConsumerRequest) GetExcludedPrefixes() []string {
+	if x != nil {
+		return x.ExcludedPrefixes
+	}
+	return nil
+}
+
+func (x *CreateConsumerRequest) GetPartitions() uint32 {
+	if x != nil {
+		return x.Partitions
+	}
+	return 0
 }
 
 type CreateConsumerResponse struct {
@@ -1118,21 +1209,33 @@ const file_qgraph_v1_changes_proto_rawDesc = "" +
 	"\x04adds\x18\x04 \x03(\v2\x1b.qgraph.v1.Change.AddsEntryR\x04adds\x1a7\n" +
 	"\tAddsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"u\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xa2\x02\n" +
 	"\x12ReadChangesRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\x1a\n" +
 	"\bprefixes\x18\x02 \x03(\tR\bprefixes\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x17\n" +
-	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"\x8d\x01\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12\x18\n" +
+	"\athrough\x18\x05 \x01(\tR\athrough\x12\x14\n" +
+	"\x05since\x18\x06 \x01(\tR\x05since\x12\x10\n" +
+	"\x03key\x18\a \x01(\tR\x03key\x12+\n" +
+	"\x11excluded_prefixes\x18\b \x03(\tR\x10excludedPrefixes\x12\x1c\n" +
+	"\tpartition\x18\t \x01(\rR\tpartition\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\n" +
+	" \x01(\rR\n" +
+	"partitions\"\x8d\x01\n" +
 	"\x13ReadChangesResponse\x12C\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x1f.qgraph.v1.CommittedTransactionR\ftransactions\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x19\n" +
-	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"v\n" +
+	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"\xa7\x01\n" +
 	"\x0eReceiveRequest\x12\x1a\n" +
 	"\bconsumer\x18\x01 \x01(\tR\bconsumer\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x17\n" +
 	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12\x19\n" +
-	"\blease_ms\x18\x04 \x01(\rR\aleaseMs\"\x87\x01\n" +
+	"\blease_ms\x18\x04 \x01(\rR\aleaseMs\x12!\n" +
+	"\tpartition\x18\x05 \x01(\rH\x00R\tpartition\x88\x01\x01B\f\n" +
+	"\n" +
+	"_partition\"\x87\x01\n" +
 	"\x0fReceiveResponse\x12C\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x1f.qgraph.v1.CommittedTransactionR\ftransactions\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\tR\x05lease\x12\x19\n" +
@@ -1148,7 +1251,7 @@ const file_qgraph_v1_changes_proto_rawDesc = "" +
 	"\fRenewRequest\x12\x1a\n" +
 	"\bconsumer\x18\x01 \x01(\tR\bconsumer\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\tR\x05lease\"\x0f\n" +
-	"\rRenewResponse\"\xb1\x01\n" +
+	"\rRenewResponse\"\xfe\x01\n" +
 	"\bConsumer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x1a\n" +
@@ -1156,7 +1259,11 @@ const file_qgraph_v1_changes_proto_rawDesc = "" +
 	"\x06shared\x18\x04 \x01(\bR\x06shared\x12\x16\n" +
 	"\x06cursor\x18\x05 \x01(\tR\x06cursor\x12\x15\n" +
 	"\x06lag_ms\x18\x06 \x01(\rR\x05lagMs\x12\x18\n" +
-	"\aexpired\x18\a \x01(\bR\aexpired\"\xcc\x01\n" +
+	"\aexpired\x18\a \x01(\bR\aexpired\x12+\n" +
+	"\x11excluded_prefixes\x18\b \x03(\tR\x10excludedPrefixes\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\t \x01(\rR\n" +
+	"partitions\"\x99\x02\n" +
 	"\x15CreateConsumerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x1a\n" +
@@ -1164,7 +1271,11 @@ const file_qgraph_v1_changes_proto_rawDesc = "" +
 	"\x06shared\x18\x04 \x01(\bR\x06shared\x12\x14\n" +
 	"\x05owner\x18\x05 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05reset\x18\x06 \x01(\bR\x05reset\x12)\n" +
-	"\x10expected_version\x18\a \x01(\tR\x0fexpectedVersion\"c\n" +
+	"\x10expected_version\x18\a \x01(\tR\x0fexpectedVersion\x12+\n" +
+	"\x11excluded_prefixes\x18\b \x03(\tR\x10excludedPrefixes\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\t \x01(\rR\n" +
+	"partitions\"c\n" +
 	"\x16CreateConsumerResponse\x12/\n" +
 	"\bconsumer\x18\x01 \x01(\v2\x13.qgraph.v1.ConsumerR\bconsumer\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\"V\n" +
@@ -1260,6 +1371,7 @@ func file_qgraph_v1_changes_proto_init() {
 		return
 	}
 	file_qgraph_v1_graph_proto_init()
+	file_qgraph_v1_changes_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

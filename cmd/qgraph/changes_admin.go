@@ -77,7 +77,7 @@ func newConsumerCommand() *cobra.Command {
 	})
 	command.AddCommand(
 		newPutConsumerCommand("create NAME", "Create a consumer; an existing one keeps its cursor", (*qgraph.Client).CreateConsumer),
-		newPutConsumerCommand("reset NAME", "Replace a consumer's cursor, prefixes and sharing", (*qgraph.Client).ResetConsumer),
+		newPutConsumerCommand("reset NAME", "Replace a consumer's cursor, prefixes, sharing and partitions", (*qgraph.Client).ResetConsumer),
 		newListConsumersCommand(), deletion,
 	)
 	return command
@@ -88,6 +88,8 @@ func newPutConsumerCommand(use, short string, put func(*qgraph.Client, context.C
 	var options qgraph.ConsumerOptions
 	command.Flags().StringVar(&options.After, "after", qgraph.CursorLatest, "start after this `CURSOR`, or at earliest or latest")
 	command.Flags().StringArrayVar(&options.Prefixes, "prefix", nil, "deliver only the changes of keys with this `PREFIX`; repeat it for several")
+	command.Flags().StringArrayVar(&options.ExcludedPrefixes, "exclude-prefix", nil, "omit the changes of keys with this `PREFIX`; repeat it for several")
+	command.Flags().IntVar(&options.Partitions, "partitions", 1, "divide the keys among `COUNT` partitions, which are consumed concurrently; at most 256")
 	command.Flags().BoolVar(&options.Shared, "shared", false, "let several workers hold batches at once, with order kept per key")
 	command.Flags().StringVar(&options.Owner, "owner", "", "the `PRINCIPAL` that may use the consumer (default: the caller)")
 	setClientAction(command, func(ctx context.Context, client *qgraph.Client, arguments []string) error {
@@ -110,7 +112,7 @@ func newListConsumersCommand() *cobra.Command {
 		}
 		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0) // Flush returns the write errors
 		if !*asJSON {
-			_, _ = fmt.Fprintln(table, "NAME\tOWNER\tSHARED\tLAG\tCURSOR\tPREFIXES")
+			_, _ = fmt.Fprintln(table, "NAME\tOWNER\tSHARED\tLAG\tCURSOR\tPARTITIONS\tPREFIXES")
 		}
 		for _, c := range consumers {
 			lag := c.Lag.Round(time.Millisecond).String()
@@ -121,12 +123,21 @@ func newListConsumersCommand() *cobra.Command {
 				_ = writeJSONLine(table, map[string]any{
 					"name": c.Name, "owner": c.Owner, "shared": c.Shared, "prefixes": append([]string{}, c.Prefixes...),
 					"cursor": c.Cursor, "lag_seconds": c.Lag.Seconds(), "expired": c.Expired,
+					"partitions": c.Partitions, "excluded_prefixes": append([]string{}, c.ExcludedPrefixes...),
 				})
 			} else {
-				_, _ = fmt.Fprintf(table, "%s\t%s\t%t\t%s\t%s\t%s\n", c.Name, formatKey(c.Owner), c.Shared, lag, c.Cursor, strings.Trim(fmt.Sprintf("%q", c.Prefixes), "[]"))
+				_, _ = fmt.Fprintf(table, "%s\t%s\t%t\t%s\t%s\t%d\t%s\n", c.Name, formatKey(c.Owner), c.Shared, lag, c.Cursor, c.Partitions, formatConsumerPrefixes(c))
 			}
 		}
 		return table.Flush()
 	})
 	return command
+}
+
+func formatConsumerPrefixes(c qgraph.Consumer) string {
+	formatList := func(prefixes []string) string { return strings.Trim(fmt.Sprintf("%q", prefixes), "[]") }
+	if len(c.ExcludedPrefixes) == 0 {
+		return formatList(c.Prefixes)
+	}
+	return strings.TrimSpace(formatList(c.Prefixes) + " except " + formatList(c.ExcludedPrefixes))
 }

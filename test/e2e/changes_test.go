@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dalmoor-freight/qgraph"
+	"github.com/dalmoor-freight/qgraph/internal/base/feedcursor"
 	"github.com/dalmoor-freight/qgraph/internal/client/status"
 	"github.com/dalmoor-freight/qgraph/internal/net/auth"
 )
@@ -33,6 +34,7 @@ func TestChangeFeed(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *securedCluster, *qgraph.Client){
 		"contents": testChangeContents, "principals of a batch": testPrincipalsOfCalls, "rights": testChangeRights, "bad input": testChangeInput,
 		"consumer": testConsumer, "command": testChangesCommand, "HTTP": testChangesOverHTTP,
+		"partitions": testPartitions, "partitioned consumer": testPartitionedConsumer, "key history": testKeyHistory,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, c, admin) })
 	}
@@ -316,6 +318,19 @@ func testChangesOverHTTP(t *testing.T, c *securedCluster, admin *qgraph.Client) 
 	expectSameText(t, settle("renew", current)+settle("acknowledge", current)+settle("acknowledge", current), "")
 	deletion := fmt.Sprintf(`{"name": "web", "expectedVersion": %q}`, post("consumers/list", "{}").Version)
 	expectSameText(t, post("changes/receive", `{"consumer": "web"}`).Lease+post("consumers/delete", deletion).Code, "")
+
+	expectSameText(t, post("consumers/create", fmt.Sprintf(`{"name": "web2", "prefixes": ["web/"], "partitions": 2, "after": %q}`, cursor)).Code, "")
+	expectSameText(t, post("changes/receive", `{"consumer": "web2"}`).Code, "invalid_argument")
+	partition := feedcursor.FindPartition("web/1", 2)
+	for _, response := range []result{
+		post("changes/receive", fmt.Sprintf(`{"consumer": "web2", "partition": %d}`, partition)),
+		post("changes", fmt.Sprintf(`{"after": %q, "partition": %d, "partitions": 2}`, cursor, partition)),
+		post("changes", `{"after": "earliest", "since": "2000-01-01T00:00:00Z", "key": "web/1"}`),
+	} {
+		expectSameText(t, fmt.Sprint(response.Transactions), "[{[{{one}}]}]")
+	}
+	expectSameText(t, post("changes/receive", fmt.Sprintf(`{"consumer": "web2", "partition": %d}`, 1-partition)).Lease, "")
+	expectSameText(t, post("changes", `{"since": "yesterday"}`).Code, "invalid_argument")
 }
 
 func testRetention(t *testing.T, c *securedCluster, client *qgraph.Client) {

@@ -83,3 +83,34 @@ test("bad input is refused", async () => {
   }
   await assert.rejects(client.changes.read({ after: "0".repeat(55) }), { code: "cursor_expired" });
 });
+
+test("partitions have each change once, and a key's changes are found by key and time", async () => {
+  const start = await getLatestCursor();
+  await client.changes.createConsumer("parts", { prefixes: ["part/"], excludedPrefixes: ["part/gps"], partitions: 4 });
+  const keys = Array.from({ length: 20 }, (_, index) => `part/${index}`);
+  for (const value of ["1", "2"]) await client.update((tx) => [...keys, "part/gps"].forEach((key) => tx.put(key, value)));
+  const expected = new Map(keys.map((key) => [key, [1, 2]]));
+  const addValues = (values: Map<string, number[]>, { changes }: CommittedTransaction) => {
+    for (const { key, object } of changes) values.set(key, [...(values.get(key) ?? []), object!.json<number>()]);
+  };
+
+  const [consumed, partitions, controller] = [new Map<string, number[]>(), new Set<number>(), new AbortController()];
+  const handle = (batch: CommittedTransaction[]) => {
+    for (const transaction of batch) addValues(consumed, transaction), partitions.add(transaction.partition);
+    if ([...consumed.values()].flat().length >= 2 * keys.length) controller.abort();
+  };
+  await assert.rejects(client.changes.consume("parts", handle, { signal: controller.signal }), { code: "aborted" });
+  assert.deepEqual([consumed, partitions], [expected, new Set([0, 1, 2, 3])]);
+  await assert.rejects(client.changes.consume("parts", handle, { partitions: [4] }), { code: "invalid" });
+
+  const [read, through] = [new Map<string, number[]>(), await getLatestCursor()];
+  for (const partition of [0, 1, 2]) {
+    for await (const transaction of client.changes.follow({ after: start, through, partition, partitions: 3, excludedPrefixes: ["part/gps"] })) addValues(read, transaction);
+  }
+  assert.deepEqual(read, expected);
+
+  const { transactions } = await client.changes.read({ after: "earliest", key: "part/1" });
+  assert.deepEqual(transactions.map(({ changes }) => changes.map(({ key }) => key)), [["part/1"], ["part/1"]]);
+  const later = await client.changes.read({ after: "earliest", key: "part/1", since: new Date(transactions[1]!.time.getTime() + 1) });
+  assert.deepEqual(later.transactions, []);
+});

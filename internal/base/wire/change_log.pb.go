@@ -346,13 +346,15 @@ func (x *ChangeBlock) GetChanges() []byte {
 
 // SegmentHeader lists what a segment of the change log has.
 type SegmentHeader struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	LowestTime    uint64                 `protobuf:"varint,1,opt,name=lowest_time,json=lowestTime,proto3" json:"lowest_time,omitempty"`
-	ByteCount     uint64                 `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
-	Ranges        []*ChangeRange         `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
-	ExpiredTime   uint64                 `protobuf:"varint,4,opt,name=expired_time,json=expiredTime,proto3" json:"expired_time,omitempty"` // of the server, when it wrote the segment
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	LowestTime        uint64                 `protobuf:"varint,1,opt,name=lowest_time,json=lowestTime,proto3" json:"lowest_time,omitempty"`
+	ByteCount         uint64                 `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	Ranges            []*ChangeRange         `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	ExpiredTime       uint64                 `protobuf:"varint,4,opt,name=expired_time,json=expiredTime,proto3" json:"expired_time,omitempty"`                       // of the server, when it wrote the segment
+	HighestWallTimeUs int64                  `protobuf:"varint,5,opt,name=highest_wall_time_us,json=highestWallTimeUs,proto3" json:"highest_wall_time_us,omitempty"` // of its changes' origins; 0: unknown
+	HasKeyIndex       bool                   `protobuf:"varint,6,opt,name=has_key_index,json=hasKeyIndex,proto3" json:"has_key_index,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SegmentHeader) Reset() {
@@ -411,6 +413,20 @@ func (x *SegmentHeader) GetExpiredTime() uint64 {
 		return x.ExpiredTime
 	}
 	return 0
+}
+
+func (x *SegmentHeader) GetHighestWallTimeUs() int64 {
+	if x != nil {
+		return x.HighestWallTimeUs
+	}
+	return 0
+}
+
+func (x *SegmentHeader) GetHasKeyIndex() bool {
+	if x != nil {
+		return x.HasKeyIndex
+	}
+	return false
 }
 
 type ChangeRange struct {
@@ -843,14 +859,16 @@ const file_qgraph_wire_v1_change_log_proto_rawDesc = "" +
 	"\vChangeBlock\x124\n" +
 	"\x05start\x18\x01 \x01(\v2\x1e.qgraph.wire.v1.ChangePositionR\x05start\x122\n" +
 	"\x15lowest_remaining_time\x18\x02 \x01(\x04R\x13lowestRemainingTime\x12\x18\n" +
-	"\achanges\x18\x03 \x01(\fR\achanges\"\xa7\x01\n" +
+	"\achanges\x18\x03 \x01(\fR\achanges\"\xfc\x01\n" +
 	"\rSegmentHeader\x12\x1f\n" +
 	"\vlowest_time\x18\x01 \x01(\x04R\n" +
 	"lowestTime\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x02 \x01(\x04R\tbyteCount\x123\n" +
 	"\x06ranges\x18\x03 \x03(\v2\x1b.qgraph.wire.v1.ChangeRangeR\x06ranges\x12!\n" +
-	"\fexpired_time\x18\x04 \x01(\x04R\vexpiredTime\"\x8b\x01\n" +
+	"\fexpired_time\x18\x04 \x01(\x04R\vexpiredTime\x12/\n" +
+	"\x14highest_wall_time_us\x18\x05 \x01(\x03R\x11highestWallTimeUs\x12\"\n" +
+	"\rhas_key_index\x18\x06 \x01(\bR\vhasKeyIndex\"\x8b\x01\n" +
 	"\vChangeRange\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x124\n" +
 	"\x05start\x18\x02 \x01(\v2\x1e.qgraph.wire.v1.ChangePositionR\x05start\x120\n" +

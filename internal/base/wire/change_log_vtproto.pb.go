@@ -145,6 +145,8 @@ func (m *SegmentHeader) CloneVT() *SegmentHeader {
 	r.LowestTime = m.LowestTime
 	r.ByteCount = m.ByteCount
 	r.ExpiredTime = m.ExpiredTime
+	r.HighestWallTimeUs = m.HighestWallTimeUs
+	r.HasKeyIndex = m.HasKeyIndex
 	if rhs := m.Ranges; rhs != nil {
 		tmpContainer := make([]*ChangeRange, len(rhs))
 		for k, v := range rhs {
@@ -611,6 +613,21 @@ func (m *SegmentHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasKeyIndex {
+		i--
+		if m.HasKeyIndex {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.HighestWallTimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HighestWallTimeUs))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.ExpiredTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiredTime))
@@ -1154,6 +1171,12 @@ func (m *SegmentHeader) SizeVT() (n int) {
 	}
 	if m.ExpiredTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiredTime))
+	}
+	if m.HighestWallTimeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HighestWallTimeUs))
+	}
+	if m.HasKeyIndex {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2070,6 +2093,45 @@ func (m *SegmentHeader) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighestWallTimeUs", wireType)
+			}
+			m.HighestWallTimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HighestWallTimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasKeyIndex", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasKeyIndex = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

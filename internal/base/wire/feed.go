@@ -46,10 +46,16 @@ func (r *FeedRequest) GetWait() time.Duration {
 	return min(time.Duration(max(r.Read.GetWaitMs(), r.Receive.GetWaitMs()))*time.Millisecond, MaxFeedWait)
 }
 
+// CountPartitions returns 1 for a consumer without partitions.
+func (c *Consumer) CountPartitions() int {
+	return int(min(max(c.PartitionCount, 1), MaxFeedPartitions))
+}
+
 // NeedsVersion3 reports whether r has a field that a server of cluster version 2 would ignore.
 func (r *FeedRequest) NeedsVersion3() bool {
-	read := r.Read
-	return read.GetPartitionCount() > 1 || read.GetThrough() != "" || len(read.GetExcludedPrefixes()) > 0 || read.GetKey() != "" || read.GetSinceUs() != 0
+	read, consumer := r.Read, r.PutConsumer.GetConsumer()
+	return consumer.GetPartitionCount() > 1 || len(consumer.GetExcludedPrefixes()) > 0 ||
+		read.GetPartitionCount() > 1 || read.GetThrough() != "" || len(read.GetExcludedPrefixes()) > 0 || read.GetKey() != "" || read.GetSinceUs() != 0
 }
 
 // FeedNeedsVersion3 refuses a request for which NeedsVersion3 is true.
@@ -93,8 +99,11 @@ func (c *checker) checkFeed(request *FeedRequest) {
 	c.checkLimit("feed request size in bytes", request.SizeVT(), maxFeedRequestBytes)
 	c.checkLimit("lease in milliseconds", int(request.Receive.GetLeaseMs()), int(MaxLease.Milliseconds()))
 	consumer := request.PutConsumer.GetConsumer()
+	c.require(request.Receive.GetRange() == nil, "only servers set the range of a receive request")
+	c.checkLimit("count of partitions", int(consumer.GetPartitionCount()), MaxFeedPartitions)
+	c.require(consumer.GetPartitionCount() <= 1 || !consumer.GetIsShared(), "a consumer cannot be both shared and partitioned")
 	c.require(len(consumer.GetOwner()) <= 64 && utf8.ValidString(consumer.GetOwner()), "owner is not the name of a principal")
-	for _, prefixes := range [][]string{request.Read.GetPrefixes(), request.Read.GetExcludedPrefixes(), consumer.GetPrefixes()} {
+	for _, prefixes := range [][]string{request.Read.GetPrefixes(), request.Read.GetExcludedPrefixes(), consumer.GetPrefixes(), consumer.GetExcludedPrefixes()} {
 		c.checkLimit("count of prefixes", len(prefixes), MaxFeedPrefixes)
 		for _, prefix := range prefixes {
 			c.checkLimit("prefix size in bytes", len(prefix), keyspace.MaxKeyBytes)

@@ -368,14 +368,19 @@ func (x *ReadFeedRequest) GetSinceUs() int64 {
 
 // ReceiveRequest leases a consumer's next transactions.
 type ReceiveRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Consumer      string                 `protobuf:"bytes,1,opt,name=consumer,proto3" json:"consumer,omitempty"`
-	Limit         uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"` // 0: the default
-	WaitMs        uint32                 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
-	LeaseMs       uint32                 `protobuf:"varint,4,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"` // 0: the default
-	Receipt       uint64                 `protobuf:"fixed64,5,opt,name=receipt,proto3" json:"receipt,omitempty"`               // random and nonzero; a repeated request gets the same lease
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Consumer  string                 `protobuf:"bytes,1,opt,name=consumer,proto3" json:"consumer,omitempty"`
+	Limit     uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"` // 0: the default
+	WaitMs    uint32                 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	LeaseMs   uint32                 `protobuf:"varint,4,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"` // 0: the default
+	Receipt   uint64                 `protobuf:"fixed64,5,opt,name=receipt,proto3" json:"receipt,omitempty"`               // random and nonzero; a repeated request gets the same lease
+	Partition *uint32                `protobuf:"varint,6,opt,name=partition,proto3,oneof" json:"partition,omitempty"`      // required for a consumer with partitions
+	// Unless it is 0, the count of partitions that the client expects, which is 1 for a consumer without any. If that is wrong, the
+	// page has only the right one.
+	PartitionCount uint32          `protobuf:"varint,7,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
+	Range          *PartitionRange `protobuf:"bytes,8,opt,name=range,proto3" json:"range,omitempty"` // only servers set it: what the session server has read after an offer
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReceiveRequest) Reset() {
@@ -443,6 +448,113 @@ func (x *ReceiveRequest) GetReceipt() uint64 {
 	return 0
 }
 
+func (x *ReceiveRequest) GetPartition() uint32 {
+	if x != nil && x.Partition != nil {
+		return *x.Partition
+	}
+	return 0
+}
+
+func (x *ReceiveRequest) GetPartitionCount() uint32 {
+	if x != nil {
+		return x.PartitionCount
+	}
+	return 0
+}
+
+func (x *ReceiveRequest) GetRange() *PartitionRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+// PartitionRange is the transactions of one partition of a consumer between two cursors. Without through, it is an offer.
+type PartitionRange struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"fixed64,1,opt,name=version,proto3" json:"version,omitempty"` // of the consumer
+	After   string                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	Through string                 `protobuf:"bytes,3,opt,name=through,proto3" json:"through,omitempty"`
+	IsEmpty bool                   `protobuf:"varint,4,opt,name=is_empty,json=isEmpty,proto3" json:"is_empty,omitempty"`
+	// In a response:
+	Consumer      *Consumer `protobuf:"bytes,5,opt,name=consumer,proto3" json:"consumer,omitempty"` // with only what selects changes
+	Lease         uint64    `protobuf:"fixed64,6,opt,name=lease,proto3" json:"lease,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartitionRange) Reset() {
+	*x = PartitionRange{}
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartitionRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartitionRange) ProtoMessage() {}
+
+func (x *PartitionRange) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartitionRange.ProtoReflect.Descriptor instead.
+func (*PartitionRange) Descriptor() ([]byte, []int) {
+	return file_qgraph_wire_v1_feed_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PartitionRange) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *PartitionRange) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *PartitionRange) GetThrough() string {
+	if x != nil {
+		return x.Through
+	}
+	return ""
+}
+
+func (x *PartitionRange) GetIsEmpty() bool {
+	if x != nil {
+		return x.IsEmpty
+	}
+	return false
+}
+
+func (x *PartitionRange) GetConsumer() *Consumer {
+	if x != nil {
+		return x.Consumer
+	}
+	return nil
+}
+
+func (x *PartitionRange) GetLease() uint64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
 // SettleRequest ends or renews a lease.
 type SettleRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -452,13 +564,14 @@ type SettleRequest struct {
 	// Instead of lease, to release or renew what a ReceiveRequest gets. A delayed copy of that may have got other transactions,
 	// so a receipt never acknowledges.
 	Receipt       uint64 `protobuf:"fixed64,4,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Partition     uint32 `protobuf:"varint,5,opt,name=partition,proto3" json:"partition,omitempty"` // of that ReceiveRequest; a lease implies its own
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[4]
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -470,7 +583,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[4]
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -483,7 +596,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_feed_proto_rawDescGZIP(), []int{4}
+	return file_qgraph_wire_v1_feed_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SettleRequest) GetConsumer() string {
@@ -514,6 +627,13 @@ func (x *SettleRequest) GetReceipt() uint64 {
 	return 0
 }
 
+func (x *SettleRequest) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
 type PutConsumerRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Consumer *Consumer              `protobuf:"bytes,1,opt,name=consumer,proto3" json:"consumer,omitempty"` // its cursor may be "earliest" or "latest"
@@ -528,7 +648,7 @@ type PutConsumerRequest struct {
 
 func (x *PutConsumerRequest) Reset() {
 	*x = PutConsumerRequest{}
-	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[5]
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +660,7 @@ func (x *PutConsumerRequest) String() string {
 func (*PutConsumerRequest) ProtoMessage() {}
 
 func (x *PutConsumerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[5]
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +673,7 @@ func (x *PutConsumerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutConsumerRequest.ProtoReflect.Descriptor instead.
 func (*PutConsumerRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_feed_proto_rawDescGZIP(), []int{5}
+	return file_qgraph_wire_v1_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PutConsumerRequest) GetConsumer() *Consumer {
@@ -599,7 +719,7 @@ type ConsumerTable struct {
 
 func (x *ConsumerTable) Reset() {
 	*x = ConsumerTable{}
-	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[6]
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +731,7 @@ func (x *ConsumerTable) String() string {
 func (*ConsumerTable) ProtoMessage() {}
 
 func (x *ConsumerTable) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[6]
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +744,7 @@ func (x *ConsumerTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerTable.ProtoReflect.Descriptor instead.
 func (*ConsumerTable) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_feed_proto_rawDescGZIP(), []int{6}
+	return file_qgraph_wire_v1_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ConsumerTable) GetConsumers() []*Consumer {
@@ -679,7 +799,7 @@ type DeletedConsumerName struct {
 
 func (x *DeletedConsumerName) Reset() {
 	*x = DeletedConsumerName{}
-	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[7]
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +811,7 @@ func (x *DeletedConsumerName) String() string {
 func (*DeletedConsumerName) ProtoMessage() {}
 
 func (x *DeletedConsumerName) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[7]
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +824,7 @@ func (x *DeletedConsumerName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletedConsumerName.ProtoReflect.Descriptor instead.
 func (*DeletedConsumerName) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_feed_proto_rawDescGZIP(), []int{7}
+	return file_qgraph_wire_v1_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DeletedConsumerName) GetNameHash() uint64 {
@@ -735,14 +855,18 @@ type Consumer struct {
 	IsExpired      bool                   `protobuf:"varint,7,opt,name=is_expired,json=isExpired,proto3" json:"is_expired,omitempty"` // cursor is past the retention
 	IsBackup       bool                   `protobuf:"varint,30,opt,name=is_backup,json=isBackup,proto3" json:"is_backup,omitempty"`   // it shows the lag of a continuous backup, and so is never restored
 	// Only in the stored table: no current lease is longer. A new leader of the table's shard waits for that long.
-	MaxLeaseMs    uint32 `protobuf:"varint,10,opt,name=max_lease_ms,json=maxLeaseMs,proto3" json:"max_lease_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MaxLeaseMs uint32 `protobuf:"varint,10,opt,name=max_lease_ms,json=maxLeaseMs,proto3" json:"max_lease_ms,omitempty"`
+	// From cluster version 3:
+	ExcludedPrefixes []string `protobuf:"bytes,12,rep,name=excluded_prefixes,json=excludedPrefixes,proto3" json:"excluded_prefixes,omitempty"`
+	PartitionCount   uint32   `protobuf:"varint,13,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`      // 0, or above 1; each partition has a cursor and a lease of its own
+	PartitionCursors []string `protobuf:"bytes,14,rep,name=partition_cursors,json=partitionCursors,proto3" json:"partition_cursors,omitempty"` // they apply only if cursor is the lowest of them; otherwise all are at cursor
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Consumer) Reset() {
 	*x = Consumer{}
-	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +878,7 @@ func (x *Consumer) String() string {
 func (*Consumer) ProtoMessage() {}
 
 func (x *Consumer) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +891,7 @@ func (x *Consumer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consumer.ProtoReflect.Descriptor instead.
 func (*Consumer) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_feed_proto_rawDescGZIP(), []int{8}
+	return file_qgraph_wire_v1_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Consumer) GetVersion() uint64 {
@@ -854,6 +978,27 @@ func (x *Consumer) GetMaxLeaseMs() uint32 {
 	return 0
 }
 
+func (x *Consumer) GetExcludedPrefixes() []string {
+	if x != nil {
+		return x.ExcludedPrefixes
+	}
+	return nil
+}
+
+func (x *Consumer) GetPartitionCount() uint32 {
+	if x != nil {
+		return x.PartitionCount
+	}
+	return 0
+}
+
+func (x *Consumer) GetPartitionCursors() []string {
+	if x != nil {
+		return x.PartitionCursors
+	}
+	return nil
+}
+
 type FeedResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Page        []byte                 `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`                                     // for read and receive: an encoded FeedPage
@@ -867,13 +1012,14 @@ type FeedResponse struct {
 	// Between servers:
 	ShardChanges  *ShardChangesResponse `protobuf:"bytes,4,opt,name=shard_changes,json=shardChanges,proto3" json:"shard_changes,omitempty"`
 	Copy          *ChangeCopyResponse   `protobuf:"bytes,5,opt,name=copy,proto3" json:"copy,omitempty"`
+	Range         *PartitionRange       `protobuf:"bytes,10,opt,name=range,proto3" json:"range,omitempty"` // for a receive of a partition, instead of page
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +1031,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +1044,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_feed_proto_rawDescGZIP(), []int{9}
+	return file_qgraph_wire_v1_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FeedResponse) GetPage() []byte {
@@ -964,19 +1110,27 @@ func (x *FeedResponse) GetCopy() *ChangeCopyResponse {
 	return nil
 }
 
+func (x *FeedResponse) GetRange() *PartitionRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
 type FeedPage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Transactions  []*FeedTransaction     `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
-	Cursor        string                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`                   // for read: at or after the last transaction
-	HasMore       bool                   `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"` // transactions that were acknowledged before the request may follow cursor, or an empty receive
-	Lease         uint64                 `protobuf:"fixed64,4,opt,name=lease,proto3" json:"lease,omitempty"`                   // for receive, with transactions
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Transactions   []*FeedTransaction     `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	Cursor         string                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`                                        // for read: at or after the last transaction
+	HasMore        bool                   `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`                      // transactions that were acknowledged before the request may follow cursor, or an empty receive
+	Lease          uint64                 `protobuf:"fixed64,4,opt,name=lease,proto3" json:"lease,omitempty"`                                        // for receive, with transactions
+	PartitionCount uint32                 `protobuf:"varint,5,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"` // see ReceiveRequest
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FeedPage) Reset() {
 	*x = FeedPage{}
-	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1142,7 @@ func (x *FeedPage) String() string {
 func (*FeedPage) ProtoMessage() {}
 
 func (x *FeedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1155,7 @@ func (x *FeedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPage.ProtoReflect.Descriptor instead.
 func (*FeedPage) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_feed_proto_rawDescGZIP(), []int{10}
+	return file_qgraph_wire_v1_feed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FeedPage) GetTransactions() []*FeedTransaction {
@@ -1032,6 +1186,13 @@ func (x *FeedPage) GetLease() uint64 {
 	return 0
 }
 
+func (x *FeedPage) GetPartitionCount() uint32 {
+	if x != nil {
+		return x.PartitionCount
+	}
+	return 0
+}
+
 type FeedTransaction struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cursor        string                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
@@ -1044,7 +1205,7 @@ type FeedTransaction struct {
 
 func (x *FeedTransaction) Reset() {
 	*x = FeedTransaction{}
-	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[11]
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1217,7 @@ func (x *FeedTransaction) String() string {
 func (*FeedTransaction) ProtoMessage() {}
 
 func (x *FeedTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[11]
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1230,7 @@ func (x *FeedTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedTransaction.ProtoReflect.Descriptor instead.
 func (*FeedTransaction) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_feed_proto_rawDescGZIP(), []int{11}
+	return file_qgraph_wire_v1_feed_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FeedTransaction) GetCursor() string {
@@ -1118,7 +1279,7 @@ type FeedChange struct {
 
 func (x *FeedChange) Reset() {
 	*x = FeedChange{}
-	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1291,7 @@ func (x *FeedChange) String() string {
 func (*FeedChange) ProtoMessage() {}
 
 func (x *FeedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1304,7 @@ func (x *FeedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedChange.ProtoReflect.Descriptor instead.
 func (*FeedChange) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_feed_proto_rawDescGZIP(), []int{12}
+	return file_qgraph_wire_v1_feed_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FeedChange) GetKey() string {
@@ -1212,7 +1373,7 @@ type CounterDelta struct {
 
 func (x *CounterDelta) Reset() {
 	*x = CounterDelta{}
-	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[13]
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1385,7 @@ func (x *CounterDelta) String() string {
 func (*CounterDelta) ProtoMessage() {}
 
 func (x *CounterDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[13]
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1398,7 @@ func (x *CounterDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterDelta.ProtoReflect.Descriptor instead.
 func (*CounterDelta) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_feed_proto_rawDescGZIP(), []int{13}
+	return file_qgraph_wire_v1_feed_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CounterDelta) GetCounter() string {
@@ -1267,7 +1428,7 @@ type PeerFeedRequest struct {
 
 func (x *PeerFeedRequest) Reset() {
 	*x = PeerFeedRequest{}
-	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[14]
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1440,7 @@ func (x *PeerFeedRequest) String() string {
 func (*PeerFeedRequest) ProtoMessage() {}
 
 func (x *PeerFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[14]
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1453,7 @@ func (x *PeerFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerFeedRequest.ProtoReflect.Descriptor instead.
 func (*PeerFeedRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_feed_proto_rawDescGZIP(), []int{14}
+	return file_qgraph_wire_v1_feed_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PeerFeedRequest) GetId() uint64 {
@@ -1355,20 +1516,33 @@ const file_qgraph_wire_v1_feed_proto_rawDesc = "" +
 	"\x11excluded_prefixes\x18\t \x03(\tR\x10excludedPrefixes\x12\x10\n" +
 	"\x03key\x18\n" +
 	" \x01(\tR\x03key\x12\x19\n" +
-	"\bsince_us\x18\v \x01(\x03R\asinceUs\"\x90\x01\n" +
+	"\bsince_us\x18\v \x01(\x03R\asinceUs\"\xa0\x02\n" +
 	"\x0eReceiveRequest\x12\x1a\n" +
 	"\bconsumer\x18\x01 \x01(\tR\bconsumer\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x17\n" +
 	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12\x19\n" +
 	"\blease_ms\x18\x04 \x01(\rR\aleaseMs\x12\x18\n" +
-	"\areceipt\x18\x05 \x01(\x06R\areceipt\"\x97\x01\n" +
+	"\areceipt\x18\x05 \x01(\x06R\areceipt\x12!\n" +
+	"\tpartition\x18\x06 \x01(\rH\x00R\tpartition\x88\x01\x01\x12'\n" +
+	"\x0fpartition_count\x18\a \x01(\rR\x0epartitionCount\x124\n" +
+	"\x05range\x18\b \x01(\v2\x1e.qgraph.wire.v1.PartitionRangeR\x05rangeB\f\n" +
+	"\n" +
+	"_partition\"\xc1\x01\n" +
+	"\x0ePartitionRange\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x06R\aversion\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\x12\x18\n" +
+	"\athrough\x18\x03 \x01(\tR\athrough\x12\x19\n" +
+	"\bis_empty\x18\x04 \x01(\bR\aisEmpty\x124\n" +
+	"\bconsumer\x18\x05 \x01(\v2\x18.qgraph.wire.v1.ConsumerR\bconsumer\x12\x14\n" +
+	"\x05lease\x18\x06 \x01(\x06R\x05lease\"\xb5\x01\n" +
 	"\rSettleRequest\x12\x1a\n" +
 	"\bconsumer\x18\x01 \x01(\tR\bconsumer\x12:\n" +
 	"\n" +
 	"settlement\x18\x02 \x01(\x0e2\x1a.qgraph.wire.v1.SettlementR\n" +
 	"settlement\x12\x14\n" +
 	"\x05lease\x18\x03 \x01(\x06R\x05lease\x12\x18\n" +
-	"\areceipt\x18\x04 \x01(\x06R\areceipt\"\xbd\x01\n" +
+	"\areceipt\x18\x04 \x01(\x06R\areceipt\x12\x1c\n" +
+	"\tpartition\x18\x05 \x01(\rR\tpartition\"\xbd\x01\n" +
 	"\x12PutConsumerRequest\x124\n" +
 	"\bconsumer\x18\x01 \x01(\v2\x18.qgraph.wire.v1.ConsumerR\bconsumer\x12\x1a\n" +
 	"\breplaces\x18\x02 \x01(\bR\breplaces\x12\x1d\n" +
@@ -1384,7 +1558,7 @@ const file_qgraph_wire_v1_feed_proto_rawDesc = "" +
 	"\x15has_unlisted_deletion\x18\x06 \x01(\bR\x13hasUnlistedDeletion\"L\n" +
 	"\x13DeletedConsumerName\x12\x1b\n" +
 	"\tname_hash\x18\x01 \x01(\x06R\bnameHash\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xdc\x02\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xdf\x03\n" +
 	"\bConsumer\x12\x18\n" +
 	"\aversion\x18\b \x01(\x06R\aversion\x12'\n" +
 	"\x0frequest_version\x18\v \x01(\x04R\x0erequestVersion\x12\x1d\n" +
@@ -1401,7 +1575,10 @@ const file_qgraph_wire_v1_feed_proto_rawDesc = "" +
 	"\tis_backup\x18\x1e \x01(\bR\bisBackup\x12 \n" +
 	"\fmax_lease_ms\x18\n" +
 	" \x01(\rR\n" +
-	"maxLeaseMs\"\x88\x03\n" +
+	"maxLeaseMs\x12+\n" +
+	"\x11excluded_prefixes\x18\f \x03(\tR\x10excludedPrefixes\x12'\n" +
+	"\x0fpartition_count\x18\r \x01(\rR\x0epartitionCount\x12+\n" +
+	"\x11partition_cursors\x18\x0e \x03(\tR\x10partitionCursors\"\xbe\x03\n" +
 	"\fFeedResponse\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x126\n" +
 	"\tconsumers\x18\x02 \x03(\v2\x18.qgraph.wire.v1.ConsumerR\tconsumers\x12\"\n" +
@@ -1412,12 +1589,15 @@ const file_qgraph_wire_v1_feed_proto_rawDesc = "" +
 	"\aversion\x18\b \x01(\x04R\aversion\x12!\n" +
 	"\fhas_version3\x18\t \x01(\bR\vhasVersion3\x12I\n" +
 	"\rshard_changes\x18\x04 \x01(\v2$.qgraph.wire.v1.ShardChangesResponseR\fshardChanges\x126\n" +
-	"\x04copy\x18\x05 \x01(\v2\".qgraph.wire.v1.ChangeCopyResponseR\x04copy\"\x98\x01\n" +
+	"\x04copy\x18\x05 \x01(\v2\".qgraph.wire.v1.ChangeCopyResponseR\x04copy\x124\n" +
+	"\x05range\x18\n" +
+	" \x01(\v2\x1e.qgraph.wire.v1.PartitionRangeR\x05range\"\xc1\x01\n" +
 	"\bFeedPage\x12C\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x1f.qgraph.wire.v1.FeedTransactionR\ftransactions\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12\x14\n" +
-	"\x05lease\x18\x04 \x01(\x06R\x05lease\"\x9f\x01\n" +
+	"\x05lease\x18\x04 \x01(\x06R\x05lease\x12'\n" +
+	"\x0fpartition_count\x18\x05 \x01(\rR\x0epartitionCount\"\x9f\x01\n" +
 	"\x0fFeedTransaction\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12 \n" +
 	"\fwall_time_us\x18\x02 \x01(\x03R\n" +
@@ -1464,53 +1644,57 @@ func file_qgraph_wire_v1_feed_proto_rawDescGZIP() []byte {
 }
 
 var file_qgraph_wire_v1_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_qgraph_wire_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_qgraph_wire_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_qgraph_wire_v1_feed_proto_goTypes = []any{
 	(Settlement)(0),              // 0: qgraph.wire.v1.Settlement
 	(*FeedRequest)(nil),          // 1: qgraph.wire.v1.FeedRequest
 	(*FeedCaller)(nil),           // 2: qgraph.wire.v1.FeedCaller
 	(*ReadFeedRequest)(nil),      // 3: qgraph.wire.v1.ReadFeedRequest
 	(*ReceiveRequest)(nil),       // 4: qgraph.wire.v1.ReceiveRequest
-	(*SettleRequest)(nil),        // 5: qgraph.wire.v1.SettleRequest
-	(*PutConsumerRequest)(nil),   // 6: qgraph.wire.v1.PutConsumerRequest
-	(*ConsumerTable)(nil),        // 7: qgraph.wire.v1.ConsumerTable
-	(*DeletedConsumerName)(nil),  // 8: qgraph.wire.v1.DeletedConsumerName
-	(*Consumer)(nil),             // 9: qgraph.wire.v1.Consumer
-	(*FeedResponse)(nil),         // 10: qgraph.wire.v1.FeedResponse
-	(*FeedPage)(nil),             // 11: qgraph.wire.v1.FeedPage
-	(*FeedTransaction)(nil),      // 12: qgraph.wire.v1.FeedTransaction
-	(*FeedChange)(nil),           // 13: qgraph.wire.v1.FeedChange
-	(*CounterDelta)(nil),         // 14: qgraph.wire.v1.CounterDelta
-	(*PeerFeedRequest)(nil),      // 15: qgraph.wire.v1.PeerFeedRequest
-	(*ShardChangesResponse)(nil), // 16: qgraph.wire.v1.ShardChangesResponse
-	(*ChangeCopyResponse)(nil),   // 17: qgraph.wire.v1.ChangeCopyResponse
-	(*ShardChangesRequest)(nil),  // 18: qgraph.wire.v1.ShardChangesRequest
-	(*ChangeRange)(nil),          // 19: qgraph.wire.v1.ChangeRange
+	(*PartitionRange)(nil),       // 5: qgraph.wire.v1.PartitionRange
+	(*SettleRequest)(nil),        // 6: qgraph.wire.v1.SettleRequest
+	(*PutConsumerRequest)(nil),   // 7: qgraph.wire.v1.PutConsumerRequest
+	(*ConsumerTable)(nil),        // 8: qgraph.wire.v1.ConsumerTable
+	(*DeletedConsumerName)(nil),  // 9: qgraph.wire.v1.DeletedConsumerName
+	(*Consumer)(nil),             // 10: qgraph.wire.v1.Consumer
+	(*FeedResponse)(nil),         // 11: qgraph.wire.v1.FeedResponse
+	(*FeedPage)(nil),             // 12: qgraph.wire.v1.FeedPage
+	(*FeedTransaction)(nil),      // 13: qgraph.wire.v1.FeedTransaction
+	(*FeedChange)(nil),           // 14: qgraph.wire.v1.FeedChange
+	(*CounterDelta)(nil),         // 15: qgraph.wire.v1.CounterDelta
+	(*PeerFeedRequest)(nil),      // 16: qgraph.wire.v1.PeerFeedRequest
+	(*ShardChangesResponse)(nil), // 17: qgraph.wire.v1.ShardChangesResponse
+	(*ChangeCopyResponse)(nil),   // 18: qgraph.wire.v1.ChangeCopyResponse
+	(*ShardChangesRequest)(nil),  // 19: qgraph.wire.v1.ShardChangesRequest
+	(*ChangeRange)(nil),          // 20: qgraph.wire.v1.ChangeRange
 }
 var file_qgraph_wire_v1_feed_proto_depIdxs = []int32{
 	3,  // 0: qgraph.wire.v1.FeedRequest.read:type_name -> qgraph.wire.v1.ReadFeedRequest
 	4,  // 1: qgraph.wire.v1.FeedRequest.receive:type_name -> qgraph.wire.v1.ReceiveRequest
-	5,  // 2: qgraph.wire.v1.FeedRequest.settle:type_name -> qgraph.wire.v1.SettleRequest
-	6,  // 3: qgraph.wire.v1.FeedRequest.put_consumer:type_name -> qgraph.wire.v1.PutConsumerRequest
+	6,  // 2: qgraph.wire.v1.FeedRequest.settle:type_name -> qgraph.wire.v1.SettleRequest
+	7,  // 3: qgraph.wire.v1.FeedRequest.put_consumer:type_name -> qgraph.wire.v1.PutConsumerRequest
 	2,  // 4: qgraph.wire.v1.FeedRequest.caller:type_name -> qgraph.wire.v1.FeedCaller
-	0,  // 5: qgraph.wire.v1.SettleRequest.settlement:type_name -> qgraph.wire.v1.Settlement
-	9,  // 6: qgraph.wire.v1.PutConsumerRequest.consumer:type_name -> qgraph.wire.v1.Consumer
-	9,  // 7: qgraph.wire.v1.ConsumerTable.consumers:type_name -> qgraph.wire.v1.Consumer
-	8,  // 8: qgraph.wire.v1.ConsumerTable.deleted_names:type_name -> qgraph.wire.v1.DeletedConsumerName
-	9,  // 9: qgraph.wire.v1.FeedResponse.consumers:type_name -> qgraph.wire.v1.Consumer
-	16, // 10: qgraph.wire.v1.FeedResponse.shard_changes:type_name -> qgraph.wire.v1.ShardChangesResponse
-	17, // 11: qgraph.wire.v1.FeedResponse.copy:type_name -> qgraph.wire.v1.ChangeCopyResponse
-	12, // 12: qgraph.wire.v1.FeedPage.transactions:type_name -> qgraph.wire.v1.FeedTransaction
-	13, // 13: qgraph.wire.v1.FeedTransaction.changes:type_name -> qgraph.wire.v1.FeedChange
-	14, // 14: qgraph.wire.v1.FeedChange.adds:type_name -> qgraph.wire.v1.CounterDelta
-	18, // 15: qgraph.wire.v1.PeerFeedRequest.shard_changes:type_name -> qgraph.wire.v1.ShardChangesRequest
-	19, // 16: qgraph.wire.v1.PeerFeedRequest.copy:type_name -> qgraph.wire.v1.ChangeRange
-	1,  // 17: qgraph.wire.v1.PeerFeedRequest.consumer:type_name -> qgraph.wire.v1.FeedRequest
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	5,  // 5: qgraph.wire.v1.ReceiveRequest.range:type_name -> qgraph.wire.v1.PartitionRange
+	10, // 6: qgraph.wire.v1.PartitionRange.consumer:type_name -> qgraph.wire.v1.Consumer
+	0,  // 7: qgraph.wire.v1.SettleRequest.settlement:type_name -> qgraph.wire.v1.Settlement
+	10, // 8: qgraph.wire.v1.PutConsumerRequest.consumer:type_name -> qgraph.wire.v1.Consumer
+	10, // 9: qgraph.wire.v1.ConsumerTable.consumers:type_name -> qgraph.wire.v1.Consumer
+	9,  // 10: qgraph.wire.v1.ConsumerTable.deleted_names:type_name -> qgraph.wire.v1.DeletedConsumerName
+	10, // 11: qgraph.wire.v1.FeedResponse.consumers:type_name -> qgraph.wire.v1.Consumer
+	17, // 12: qgraph.wire.v1.FeedResponse.shard_changes:type_name -> qgraph.wire.v1.ShardChangesResponse
+	18, // 13: qgraph.wire.v1.FeedResponse.copy:type_name -> qgraph.wire.v1.ChangeCopyResponse
+	5,  // 14: qgraph.wire.v1.FeedResponse.range:type_name -> qgraph.wire.v1.PartitionRange
+	13, // 15: qgraph.wire.v1.FeedPage.transactions:type_name -> qgraph.wire.v1.FeedTransaction
+	14, // 16: qgraph.wire.v1.FeedTransaction.changes:type_name -> qgraph.wire.v1.FeedChange
+	15, // 17: qgraph.wire.v1.FeedChange.adds:type_name -> qgraph.wire.v1.CounterDelta
+	19, // 18: qgraph.wire.v1.PeerFeedRequest.shard_changes:type_name -> qgraph.wire.v1.ShardChangesRequest
+	20, // 19: qgraph.wire.v1.PeerFeedRequest.copy:type_name -> qgraph.wire.v1.ChangeRange
+	1,  // 20: qgraph.wire.v1.PeerFeedRequest.consumer:type_name -> qgraph.wire.v1.FeedRequest
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_feed_proto_init() }
@@ -1519,13 +1703,14 @@ func file_qgraph_wire_v1_feed_proto_init() {
 		return
 	}
 	file_qgraph_wire_v1_change_log_proto_init()
+	file_qgraph_wire_v1_feed_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qgraph_wire_v1_feed_proto_rawDesc), len(file_qgraph_wire_v1_feed_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

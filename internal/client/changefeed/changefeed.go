@@ -37,6 +37,14 @@ func ConvertDuration(duration time.Duration) uint32 {
 	return uint32(min(max(duration+time.Millisecond-1, duration, 0).Milliseconds(), math.MaxUint32))
 }
 
+// ConvertSince returns the wire.ReadFeedRequest.SinceUs of since, which may be zero.
+func ConvertSince(since time.Time) int64 {
+	if since.IsZero() {
+		return 0
+	}
+	return max(since.Add(time.Microsecond-1).UnixMicro(), 1)
+}
+
 // ReadPage returns the transactions after request.After.
 func (c Client) ReadPage(ctx context.Context, request *wire.ReadFeedRequest) (*wire.FeedPage, error) {
 	if request.After == feedcursor.Latest && request.WaitMs > 0 { // a repetition during the wait would start at a later position
@@ -76,7 +84,7 @@ func (c Client) ReceiveBatch(ctx context.Context, request *wire.ReceiveRequest) 
 	}
 	response, _, err := c.sendRequest(ctx, &wire.FeedRequest{Receive: request})
 	if err != nil && ctx.Err() != nil {
-		c.ReleaseBatch(ctx, &wire.SettleRequest{Consumer: request.Consumer, Receipt: request.Receipt})
+		c.ReleaseBatch(ctx, &wire.SettleRequest{Consumer: request.Consumer, Receipt: request.Receipt, Partition: request.GetPartition()})
 	}
 	return decodePage(response, err)
 }
@@ -127,8 +135,8 @@ func chooseDestination(feed *wire.FeedRequest, sessionServer *txn.SessionServer,
 	options := txn.CallOptions{ClusterID: sessionServer.ClusterID}
 	switch read := feed.Read; {
 	case isRepeated:
-	case read.GetPartitionCount() > 1:
-		options.LeaderLocation = wire.EncodeLocation(read.PartitionIndex % sessionServer.ShardCount)
+	case read.GetPartitionCount() > 1 || feed.Receive.GetPartitionCount() > 1:
+		options.LeaderLocation = wire.EncodeLocation((read.GetPartitionIndex() + feed.Receive.GetPartition()) % sessionServer.ShardCount)
 	case read.GetThrough() != "" && read.Key == "":
 		options.LeaderLocation = wire.EncodeLocation(uint32(keyspace.HashKey(read.Through) % uint64(sessionServer.ShardCount)))
 	}

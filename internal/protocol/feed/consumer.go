@@ -20,8 +20,8 @@ const (
 	unusedTimeout = 30 * time.Second
 )
 
-// consumer leases the transactions of one stored consumer. Its state is only in memory: a successor starts at the
-// stored cursor, and delivers the later transactions again once the earlier leases have expired (failover.go).
+// consumer leases the transactions of one stored consumer, or of one of its partitions. Its state is only in memory: a successor
+// starts at the stored cursor, and delivers the later transactions again once the earlier leases have expired (failover.go).
 //
 // A transaction is leased only once every earlier one that changes one of its keys is acknowledged, or precedes it
 // in the same lease. Unless the consumer is shared, it has one lease at a time, and so keeps the feed's whole order.
@@ -43,6 +43,7 @@ type consumer struct {
 	acknowledgedLeases []uint64
 	usedAt             time.Duration
 
+	partitionState
 	failover failoverState
 	// isLeaseDelayed is set while the first waiting receive has transactions, but prepareLease refuses their lease.
 	isLeaseDelayed bool
@@ -59,6 +60,7 @@ type lease struct {
 	id, receipt uint64
 	duration    time.Duration
 	deliveries  []*delivery
+	through     feedcursor.Cursor // for a partition, instead of deliveries
 	expiresAt   time.Duration
 	isResent    bool // it has answered several copies of its receive
 }
@@ -76,9 +78,9 @@ func (r *receive) getLeaseDuration() time.Duration {
 	return cmp.Or(time.Duration(r.LeaseMs)*time.Millisecond, wire.DefaultLease)
 }
 
-func newConsumer(table *consumerTable, stored *wire.Consumer) *consumer {
-	c := &consumer{table: table, stored: stored}
-	c.cursor, c.failure = table.parseCursor(stored.Cursor)
+func newConsumer(table *consumerTable, stored *wire.Consumer, partition uint32) *consumer {
+	c := &consumer{table: table, stored: stored, partitionState: partitionState{partition: partition}}
+	c.cursor, c.failure = table.parseCursor(getStoredCursor(stored, partition))
 	if _, clusterID, err := feedcursor.Parse(stored.Cursor); err == nil && clusterID == feedcursor.RestoredClusterID {
 		c.failure = wire.NewFailure(wire.Code_CODE_CURSOR_EXPIRED,
 			"consumer %q was restored from a backup, and this cluster lacks the changes of its source; reset it to the cursor %q, and reload its data from an export",
@@ -89,14 +91,6 @@ func newConsumer(table *consumerTable, stored *wire.Consumer) *consumer {
 	return c
 }
 
-// listPrefixes returns the prefixes of a stored consumer's keys.
-func listPrefixes(stored *wire.Consumer) []string {
-	if len(stored.Prefixes) == 0 {
-		return []string{""}
-	}
-	return stored.Prefixes
-}
-
 func (c *consumer) handleReceive(request *wire.FeedRequest, reply replyFunc) {
 	c.usedAt = c.table.Process.Now
 	r := &receive{ReceiveRequest: request.Receive, reply: reply, deadline: c.usedAt + request.GetWait()}
@@ -104,6 +98,10 @@ func (c *consumer) handleReceive(request *wire.FeedRequest, reply replyFunc) {
 	switch index := slices.IndexFunc(c.leases, func(l *lease) bool { return l.receipt == r.Receipt }); {
 	case c.failure != nil:
 		reply(&wire.Response{Failure: c.failure})
+	case slices.Contains(c.cancelledReceipts, r.Receipt):
+		reply(&wire.Response{Feed: &wire.FeedResponse{Page: wire.Encode(&wire.FeedPage{HasMore: true})}})
+	case r.Range.GetIsEmpty():
+		c.skipEmptyRange(r)
 	case index >= 0:
 		c.leases[index].isResent = true
 		c.sendLease(c.leases[index], r)
@@ -129,7 +127,7 @@ func (c *consumer) answerReceives(failure *wire.Failure, isSelected func(*receiv
 
 // mayHaveMore reports whether r could still get transactions that precede it.
 func (c *consumer) mayHaveMore(r *receive) bool {
-	return c.isLeaseDelayed || c.isReading && !r.hasSeenEnd
+	return c.isLeaseDelayed || c.isReading && !r.hasSeenEnd || c.isPartition() && len(c.leases) == 0
 }
 
 func (c *consumer) cancelReceive(receipt uint64) {
@@ -146,6 +144,9 @@ func (c *consumer) settle(request *wire.SettleRequest) (isValid bool) {
 	isRenewal := request.Settlement == wire.Settlement_SETTLEMENT_RENEW
 	if !isRenewal {
 		c.cancelReceive(request.Receipt)
+	}
+	if !isRenewal && request.Lease == 0 && c.isPartition() {
+		c.cancelledReceipts = append(c.cancelledReceipts[max(len(c.cancelledReceipts)-cancelledReceiptCount, 0):], request.Receipt)
 	}
 	index := slices.IndexFunc(c.leases, func(l *lease) bool {
 		return l.id == request.Lease || request.Lease == 0 && l.receipt == request.Receipt
@@ -165,17 +166,23 @@ func (c *consumer) settle(request *wire.SettleRequest) (isValid bool) {
 	default:
 		c.endLease(index, true)
 		c.acknowledgedLeases = append(c.acknowledgedLeases[max(len(c.acknowledgedLeases)-acknowledgedLeaseCount, 0):], request.Lease)
-		c.advanceCursor()
 	}
 	c.dispatch()
 	return true
 }
 
 func (c *consumer) endLease(index int, isAcknowledged bool) {
-	for _, d := range c.leases[index].deliveries {
+	ended := c.leases[index]
+	for _, d := range ended.deliveries {
 		d.isLeased, d.isAcknowledged = false, isAcknowledged
 	}
 	c.leases = slices.Delete(c.leases, index, index+1)
+	switch {
+	case isAcknowledged && c.isPartition():
+		c.cursor = ended.through
+	case isAcknowledged:
+		c.advanceCursor()
+	}
 }
 
 // advanceCursor drops the acknowledged prefix of the window.
@@ -195,7 +202,8 @@ func (c *consumer) advanceCursor() {
 func (c *consumer) advance() {
 	now := c.table.Process.Now
 	hasExpiredLease := slices.ContainsFunc(c.leases, func(l *lease) bool { return now >= l.expiresAt })
-	if len(c.waiting) > 0 && (hasExpiredLease || c.isLeaseDelayed && now >= c.failover.inherited.expiresAt) {
+	hasExpiredOffer := c.isPartition() && now >= c.offerExpiresAt
+	if len(c.waiting) > 0 && (hasExpiredLease || hasExpiredOffer || c.isLeaseDelayed && now >= c.failover.inherited.expiresAt) {
 		c.dispatch()
 	}
 	c.answerOverdueReceives()
@@ -221,10 +229,18 @@ func (c *consumer) dispatch() {
 			c.endLease(index, false)
 		}
 	}
-	c.isLeaseDelayed = false
+	if c.isLeaseDelayed = false; c.isPartition() {
+		c.dispatchPartition()
+	} else {
+		c.dispatchWindow()
+	}
+	c.answerOverdueReceives()
+}
+
+func (c *consumer) dispatchWindow() {
 	for len(c.waiting) > 0 && (c.stored.IsShared || len(c.leases) == 0) {
 		r := c.waiting[0]
-		granted := &lease{id: c.table.Process.DrawID(), receipt: r.Receipt, deliveries: c.selectDeliveries(int(cmp.Or(r.Limit, wire.DefaultReceiveLimit)))}
+		granted := &lease{id: c.drawLeaseID(), receipt: r.Receipt, deliveries: c.selectDeliveries(int(cmp.Or(r.Limit, wire.DefaultReceiveLimit)))}
 		if len(granted.deliveries) == 0 {
 			c.readMore()
 			break
@@ -235,7 +251,6 @@ func (c *consumer) dispatch() {
 		c.waiting, c.leases = slices.Delete(c.waiting, 0, 1), append(c.leases, granted)
 		c.sendLease(granted, r)
 	}
-	c.answerOverdueReceives()
 }
 
 // selectDeliveries returns the first transactions that share no key with an earlier one that is neither selected nor
@@ -264,6 +279,10 @@ func (c *consumer) selectDeliveries(limit int) (selected []*delivery) {
 func (c *consumer) sendLease(l *lease, r *receive) {
 	l.duration = r.getLeaseDuration()
 	l.expiresAt = c.table.Process.Now + l.duration
+	if c.isPartition() {
+		r.reply(c.newRangeResponse(l))
+		return
+	}
 	encodings := append(make([][]byte, len(l.deliveries), len(l.deliveries)+1), wire.Encode(&wire.FeedPage{Lease: l.id}))
 	for i, d := range l.deliveries {
 		d.isLeased, encodings[i] = true, d.encoded
@@ -281,7 +300,7 @@ func (c *consumer) readMore() {
 	var added []*delivery
 	earlier, now := slices.Clone(c.waiting), c.table.Process.Now
 	c.table.fetchers.getFetcher(nil, false).startRead(c.table.formatCursor(c.readCursor), &read{
-		selection: selection{prefixes: listPrefixes(c.stored)}, limit: maxWindowLength,
+		selection: newConsumerSelection(c.stored), limit: maxWindowLength,
 		isPolling:   !slices.ContainsFunc(c.waiting, func(r *receive) bool { return r.deadline <= now && !r.hasSeenEnd }),
 		isAbandoned: func() bool { return c.isClosed },
 		visit: func(selected transaction) {

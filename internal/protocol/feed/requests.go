@@ -23,7 +23,7 @@ func (t *consumerTable) handleRequest(request *wire.FeedRequest, reply replyFunc
 		}, replyUnlessFailed(reply, func() { reply(&wire.Response{Feed: response}) }))
 	case request.ListConsumers:
 		t.serveList(request.Caller, reply)
-	case t.findConsumer(request.GetConsumerName()) != nil:
+	case t.findPartitions(request.GetConsumerName()) != nil:
 		t.useConsumer(request, reply)
 	default:
 		t.queueEdit(nil, replyUnlessFailed(reply, func() { t.useConsumer(request, reply) }))
@@ -42,25 +42,45 @@ func replyUnlessFailed(reply replyFunc, succeed func()) func(*wire.Failure) {
 
 // useConsumer serves a receive or a settlement. An acknowledgement is answered once the cursor is stored.
 func (t *consumerTable) useConsumer(request *wire.FeedRequest, reply replyFunc) {
-	c := t.findConsumer(request.GetConsumerName())
-	if c == nil {
+	partitions := t.findPartitions(request.GetConsumerName())
+	if partitions == nil {
 		reply(&wire.Response{Failure: newNotFoundFailure(request.GetConsumerName())})
 		return
 	}
-	if failure := cmp.Or(checkOwner(c.stored, request.Caller), checkPrefixes(request.Caller, listPrefixes(c.stored))); failure != nil {
+	if failure := checkRights(partitions[0].stored, request.Caller); failure != nil {
 		reply(&wire.Response{Failure: failure})
 		return
 	}
 	if request.Receive != nil {
-		c.handleReceive(request, reply)
+		startReceive(partitions, request, reply)
 		return
 	}
+	partition := int(request.Settle.Partition)
+	if request.Settle.Lease != 0 {
+		partition = int(request.Settle.Lease & leasePartitionMask)
+	}
+	c := partitions[min(partition, len(partitions)-1)] // it has no lease of another partition
 	response := &wire.Response{Feed: &wire.FeedResponse{IsLeaseLost: !c.settle(request.Settle)}}
 	if request.Settle.Settlement != wire.Settlement_SETTLEMENT_ACKNOWLEDGE || !c.hasUnsavedCursor() {
 		reply(response)
 		return
 	}
 	t.queueEdit(nil, replyUnlessFailed(reply, func() { reply(response) }))
+}
+
+func startReceive(partitions []*consumer, request *wire.FeedRequest, reply replyFunc) {
+	switch receive, count := request.Receive, uint32(len(partitions)); {
+	case receive.PartitionCount != 0 && receive.PartitionCount != count:
+		reply(&wire.Response{Feed: &wire.FeedResponse{Page: wire.Encode(&wire.FeedPage{PartitionCount: count})}})
+	case receive.Partition == nil && count > 1 || receive.GetPartition() >= count:
+		reply(newRefusal(wire.Code_CODE_INVALID, "a receive of consumer %q must name a partition from 0 to %d", receive.Consumer, count-1))
+	default:
+		partitions[receive.GetPartition()].handleReceive(request, reply)
+	}
+}
+
+func checkRights(stored *wire.Consumer, caller *wire.FeedCaller) *wire.Failure {
+	return cmp.Or(checkOwner(stored, caller), checkPrefixes(caller, newConsumerSelection(stored).prefixes))
 }
 
 func newNotFoundFailure(name string) *wire.Failure {
@@ -115,8 +135,9 @@ func (t versionedTable) applyPut(request *wire.FeedRequest, added *wire.Consumer
 	case existing != nil && put.RequestId != 0 && existing.RequestId == put.RequestId: // another copy has applied
 	case existing != nil && !put.Replaces:
 		existing.RequestVersion = t.raiseVersion()
-		if existing.IsShared != added.IsShared || !slices.Equal(existing.Prefixes, added.Prefixes) {
-			return wire.NewFailure(wire.Code_CODE_INVALID, "consumer %q exists, with the prefixes %q and shared=%t", added.Name, existing.Prefixes, existing.IsShared)
+		if !hasSameDelivery(existing, added) {
+			return wire.NewFailure(wire.Code_CODE_INVALID, "consumer %q exists, with the prefixes %q and shared=%t, the excluded prefixes %q and partitions=%d",
+				added.Name, existing.Prefixes, existing.IsShared, existing.ExcludedPrefixes, existing.CountPartitions())
 		}
 	case put.RequiresUndeletedName && t.mayHaveBeenDeleted(added.Name):
 		return wire.NewFailure(wire.Code_CODE_INVALID,
@@ -146,13 +167,17 @@ func (t *consumerTable) putConsumer(request *wire.FeedRequest, reply replyFunc) 
 	added := &wire.Consumer{
 		RequestId: put.RequestId, Name: requested.Name, Owner: cmp.Or(requested.Owner, caller.GetName()),
 		Prefixes: slices.Compact(slices.Sorted(slices.Values(requested.Prefixes))), IsShared: requested.IsShared, IsBackup: requested.IsBackup,
+		ExcludedPrefixes: slices.Compact(slices.Sorted(slices.Values(requested.ExcludedPrefixes))),
 	}
-	if failure := cmp.Or(checkOwner(added, caller), checkPrefixes(caller, listPrefixes(added))); failure != nil {
+	if requested.PartitionCount > 1 {
+		added.PartitionCount = requested.PartitionCount
+	}
+	if failure := checkRights(added, caller); failure != nil {
 		reply(&wire.Response{Failure: failure})
 		return
 	}
 	t.findCursor(cmp.Or(requested.Cursor, feedcursor.Latest), func(cursor feedcursor.Cursor, cursorFailure *wire.Failure) {
-		added.Cursor = t.formatCursor(cursor)
+		setStoredCursors(added, slices.Repeat([]string{t.formatCursor(cursor)}, added.CountPartitions()))
 		t.queueEdit(func(stored *wire.ConsumerTable) *wire.Failure {
 			table := versionedTable{stored}
 			failure := table.applyPut(request, added, cursorFailure, response)
@@ -161,8 +186,8 @@ func (t *consumerTable) putConsumer(request *wire.FeedRequest, reply replyFunc) 
 			}
 			return failure
 		}, replyUnlessFailed(reply, func() {
-			if c := t.findConsumer(added.Name); c != nil {
-				added = c.describe()
+			if partitions := t.findPartitions(added.Name); partitions != nil {
+				added = t.describeConsumer(partitions)
 			}
 			if response.CurrentVersion == 0 {
 				response.Consumers = []*wire.Consumer{added}
@@ -203,7 +228,7 @@ func (t *consumerTable) serveList(caller *wire.FeedCaller, reply replyFunc) {
 		t.queueEdit(readVersion, replyUnlessFailed(reply, func() {
 			response.Consumers = t.listConsumers(caller)
 			for _, described := range response.Consumers {
-				isBehind := cursorFailure == nil && t.findConsumer(described.Name).cursor.GetCompleteTime() < earliest.Time
+				isBehind := cursorFailure == nil && findSlowest(t.findPartitions(described.Name)).cursor.GetCompleteTime() < earliest.Time
 				described.IsExpired = described.IsExpired || isBehind || cursorFailure == retentionOff
 			}
 			reply(&wire.Response{Feed: response})

@@ -57,6 +57,13 @@ func newSelection(caller *wire.FeedCaller, request *wire.ReadFeedRequest) (selec
 	return s, nil
 }
 
+func newConsumerSelection(stored *wire.Consumer) selection {
+	if len(stored.Prefixes) == 0 {
+		return selection{prefixes: []string{""}, excludedPrefixes: stored.ExcludedPrefixes}
+	}
+	return selection{prefixes: stored.Prefixes, excludedPrefixes: stored.ExcludedPrefixes}
+}
+
 func checkPrefixes(caller *wire.FeedCaller, prefixes []string) *wire.Failure {
 	for _, prefix := range prefixes {
 		if !caller.GetIsAdmin() && !hasAnyPrefix(prefix, caller.GetReadablePrefixes()) {

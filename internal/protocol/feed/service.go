@@ -5,7 +5,7 @@
 //   - As a session server, it fetches all shards' changes, or those of a partition (fetch.go), joins them into transactions (merge.go), and
 //     selects pages of those (read.go).
 //   - As the leader of the consumer table's shard, it stores the consumers' cursors (table.go), and leases their
-//     transactions (consumer.go).
+//     transactions (consumer.go) or their partitions (partition.go).
 package feed
 
 import (
@@ -227,28 +227,14 @@ func (s *Service) HandleRequest(request *wire.FeedRequest, isAbandoned func() bo
 		}
 		reply(response)
 	}
-	if request.Read != nil {
+	switch {
+	case request.Read != nil:
 		s.serveRead(request, isAbandoned, finish)
-		return
+	case request.Receive != nil:
+		s.serveReceive(request, isAbandoned, finish)
+	default:
+		s.forwardToTable(request, finish)
 	}
-	s.forwardToTable(request, func(response *wire.Response) {
-		if request.Receive != nil && len(response.Feed.GetPage()) > 0 && isAbandoned() {
-			s.releaseAbandonedLease(request, response.Feed.Page)
-		}
-		finish(response)
-	})
-}
-
-// releaseAbandonedLease ends the lease of encodedPage, if it has one. A repeated receive may have another under the same receipt.
-func (s *Service) releaseAbandonedLease(request *wire.FeedRequest, encodedPage []byte) {
-	var page wire.FeedPage
-	if page.UnmarshalVTUnsafe(encodedPage) != nil || page.Lease == 0 {
-		return
-	}
-	release := &wire.SettleRequest{
-		Consumer: request.Receive.Consumer, Settlement: wire.Settlement_SETTLEMENT_RELEASE, Lease: page.Lease, Receipt: request.Receive.Receipt,
-	}
-	s.forwardToTable(&wire.FeedRequest{Settle: release, Caller: request.Caller}, func(*wire.Response) {})
 }
 
 func (s *Service) serveRead(request *wire.FeedRequest, isAbandoned func() bool, reply replyFunc) {

@@ -30,7 +30,7 @@ var notTableLeader = &wire.Failure{Code: wire.Code_CODE_NOT_LEADER, Message: "th
 type consumerTable struct {
 	*environment
 	fetchers  *fetcherSet
-	consumers []*consumer // ascending by name
+	consumers []*consumer // ascending by name, and then by partition
 	isLoaded  bool
 
 	queued          []edit
@@ -52,12 +52,13 @@ func (t *consumerTable) getShard() uint32 {
 
 func (t *consumerTable) isLeader() bool { return t.Routes.FindLeader(t.getShard()) == t.Process.Server }
 
-func (t *consumerTable) findConsumer(name string) *consumer {
+// findPartitions returns the partitions of a consumer, one element for a consumer without any, or nil.
+func (t *consumerTable) findPartitions(name string) []*consumer {
 	index, found := slices.BinarySearchFunc(t.consumers, name, func(c *consumer, name string) int { return strings.Compare(c.stored.Name, name) })
 	if !found {
 		return nil
 	}
-	return t.consumers[index]
+	return t.consumers[index:][:t.consumers[index].stored.CountPartitions()]
 }
 
 func (t *consumerTable) sumWindowBytes() (byteCount int) {
@@ -147,19 +148,42 @@ func (t *consumerTable) decodeTable(item *wire.Item, stored *wire.ConsumerTable)
 	}
 	versionedTable{stored}.adoptUnversionedChanges()
 	for _, saved := range stored.Consumers {
-		if c := t.findConsumer(saved.Name); c != nil && c.isAtOrAfter(saved) {
-			saved.Cursor, saved.MaxLeaseMs = t.formatCursor(c.cursor), uint32(c.proposeMaxLease().Milliseconds())
+		if partitions := t.findSuccessors(saved); partitions != nil {
+			setStoredCursors(saved, t.listCursors(partitions))
+			saved.MaxLeaseMs = 0
+			for _, c := range partitions {
+				saved.MaxLeaseMs = max(saved.MaxLeaseMs, uint32(c.proposeMaxLease().Milliseconds()))
+			}
 		}
 	}
 }
 
-// isAtOrAfter reports whether c is the consumer that saved describes, and has at least its cursor.
-func (c *consumer) isAtOrAfter(saved *wire.Consumer) bool {
-	return c.stored.Version == saved.Version && c.failure == nil && c.table.formatCursor(c.cursor) >= saved.Cursor
+func (t *consumerTable) listCursors(partitions []*consumer) []string {
+	cursors := make([]string, len(partitions))
+	for i, c := range partitions {
+		cursors[i] = t.formatCursor(c.cursor)
+	}
+	return cursors
+}
+
+// findSuccessors returns the partitions of the consumer that saved describes, if each has at least its stored cursor. Otherwise it returns nil.
+func (t *consumerTable) findSuccessors(saved *wire.Consumer) []*consumer {
+	partitions := t.findPartitions(saved.Name)
+	for _, c := range partitions {
+		if c.stored.Version != saved.Version || !hasSameDelivery(c.stored, saved) || c.failure != nil || t.formatCursor(c.cursor) < getStoredCursor(saved, c.partition) {
+			return nil
+		}
+	}
+	return partitions
+}
+
+// hasSameDelivery reports whether two consumers get the same transactions in the same way.
+func hasSameDelivery(a, b *wire.Consumer) bool {
+	return slices.Equal(a.Prefixes, b.Prefixes) && slices.Equal(a.ExcludedPrefixes, b.ExcludedPrefixes) && a.IsShared == b.IsShared && a.PartitionCount == b.PartitionCount
 }
 
 func hasSameDefinition(a, b *wire.Consumer) bool {
-	return a.Name == b.Name && a.Owner == b.Owner && slices.Equal(a.Prefixes, b.Prefixes) && a.IsShared == b.IsShared && a.IsBackup == b.IsBackup
+	return a.Name == b.Name && a.Owner == b.Owner && hasSameDelivery(a, b) && a.IsBackup == b.IsBackup
 }
 
 // storeTable commits stored in place of item or, if they are equal, validates item.
@@ -191,18 +215,20 @@ func (t *consumerTable) storeTable(item *wire.Item, stored *wire.ConsumerTable, 
 func (t *consumerTable) replaceConsumers(stored []*wire.Consumer) {
 	var next []*consumer
 	for _, saved := range stored {
-		c := t.findConsumer(saved.Name)
-		if c == nil || !c.isAtOrAfter(saved) {
-			c = newConsumer(t, saved)
+		partitions := t.findSuccessors(saved)
+		for len(partitions) < saved.CountPartitions() {
+			partitions = append(partitions, newConsumer(t, saved, uint32(len(partitions))))
 		}
-		c.storedCursor, _ = t.parseCursor(saved.Cursor)
-		c.failover.storedMaxLease = getMaxLease(saved)
-		next = append(next, c)
+		for _, c := range partitions {
+			c.storedCursor, _ = t.parseCursor(getStoredCursor(saved, c.partition))
+			c.failover.storedMaxLease = getMaxLease(saved)
+		}
+		next = append(next, partitions...)
 	}
 	previous := t.consumers
 	t.consumers = next
 	for _, c := range previous {
-		if t.findConsumer(c.stored.Name) != c {
+		if !slices.Contains(t.findPartitions(c.stored.Name), c) {
 			c.close(wire.NewFailure(wire.Code_CODE_RETRY, "consumer %q has changed, or has moved to another server", c.stored.Name))
 		}
 	}
@@ -211,19 +237,25 @@ func (t *consumerTable) replaceConsumers(stored []*wire.Consumer) {
 // listConsumers describes the consumers that caller may use.
 func (t *consumerTable) listConsumers(caller *wire.FeedCaller) (described []*wire.Consumer) {
 	for _, c := range t.consumers {
-		if caller.GetIsAdmin() || c.stored.Owner == caller.GetName() {
-			described = append(described, c.describe())
+		if c.partition == 0 && (caller.GetIsAdmin() || c.stored.Owner == caller.GetName()) {
+			described = append(described, t.describeConsumer(t.findPartitions(c.stored.Name)))
 		}
 	}
 	return described
 }
 
-func (c *consumer) describe() *wire.Consumer {
+func findSlowest(partitions []*consumer) *consumer {
+	return slices.MinFunc(partitions, func(a, b *consumer) int { return a.cursor.Compare(b.cursor) })
+}
+
+func (t *consumerTable) describeConsumer(partitions []*consumer) *wire.Consumer {
+	c := findSlowest(partitions)
 	described := c.stored.CloneVT()
 	described.MaxLeaseMs, described.RequestVersion = 0, 0
 	if described.IsExpired = c.failure != nil; !described.IsExpired {
 		highest := max(c.table.Process.CommitClock.GetHighestCommitTime(), c.cursor.Time)
-		described.Cursor, described.LagMs = c.table.formatCursor(c.cursor), committime.ToMicroseconds(highest-c.cursor.Time)/1000
+		setStoredCursors(described, t.listCursors(partitions))
+		described.LagMs = committime.ToMicroseconds(highest-c.cursor.Time) / 1000
 		described.IsExpired = c.cursor.GetCompleteTime() < c.table.expiredApplicationTime // other shards may have a later one
 	}
 	return described

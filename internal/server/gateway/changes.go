@@ -65,7 +65,15 @@ func (e epoch) convertTransactions(page *wire.FeedPage) (converted []*qgraphv1.C
 func (s changeService) ReadChanges(ctx context.Context, request *qgraphv1.ReadChangesRequest) (*qgraphv1.ReadChangesResponse, error) {
 	response := &qgraphv1.ReadChangesResponse{}
 	return response, s.withFeed(ctx, request.WaitMs, func(ctx context.Context, feed changefeed.Client, versions epoch) error {
-		page, err := feed.ReadPage(ctx, &wire.ReadFeedRequest{After: request.After, Prefixes: request.Prefixes, Limit: request.Limit, WaitMs: request.WaitMs})
+		since, err := time.Parse(time.RFC3339Nano, request.Since)
+		if err != nil && request.Since != "" {
+			return fmt.Errorf("%w: since is %.40q, expected a time such as 2027-01-08T14:05:00Z", txn.ErrInvalid, request.Since)
+		}
+		page, err := feed.ReadPage(ctx, &wire.ReadFeedRequest{
+			After: request.After, Through: request.Through, SinceUs: changefeed.ConvertSince(since),
+			Key: request.Key, Prefixes: request.Prefixes, ExcludedPrefixes: request.ExcludedPrefixes,
+			PartitionIndex: request.Partition, PartitionCount: request.Partitions, Limit: request.Limit, WaitMs: request.WaitMs,
+		})
 		if response.Cursor, response.HasMore = page.GetCursor(), page.GetHasMore(); err == nil {
 			response.Transactions, err = versions.convertTransactions(page)
 		}
@@ -76,7 +84,9 @@ func (s changeService) ReadChanges(ctx context.Context, request *qgraphv1.ReadCh
 func (s changeService) Receive(ctx context.Context, request *qgraphv1.ReceiveRequest) (*qgraphv1.ReceiveResponse, error) {
 	response := &qgraphv1.ReceiveResponse{}
 	return response, s.withFeed(ctx, request.WaitMs, func(ctx context.Context, feed changefeed.Client, versions epoch) error {
-		page, err := feed.ReceiveBatch(ctx, &wire.ReceiveRequest{Consumer: request.Consumer, Limit: request.Limit, WaitMs: request.WaitMs, LeaseMs: request.LeaseMs})
+		page, err := feed.ReceiveBatch(ctx, &wire.ReceiveRequest{
+			Consumer: request.Consumer, Partition: request.Partition, Limit: request.Limit, WaitMs: request.WaitMs, LeaseMs: request.LeaseMs,
+		})
 		if response.HasMore = page.GetHasMore(); page.GetLease() != 0 {
 			response.Lease = strconv.FormatUint(page.Lease, 36)
 			response.Transactions, err = versions.convertTransactions(page)

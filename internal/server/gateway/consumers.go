@@ -35,7 +35,7 @@ func (e epoch) changeConsumer(ctx context.Context, feed changefeed.Client, reque
 
 func convertConsumer(c *wire.Consumer) *qgraphv1.Consumer {
 	return &qgraphv1.Consumer{
-		Name: c.Name, Owner: c.Owner, Prefixes: c.Prefixes, Shared: c.IsShared,
+		Name: c.Name, Owner: c.Owner, Prefixes: c.Prefixes, ExcludedPrefixes: c.ExcludedPrefixes, Shared: c.IsShared, Partitions: uint32(c.CountPartitions()),
 		Cursor: c.Cursor, LagMs: uint32(min(c.LagMs, math.MaxUint32)), Expired: c.IsExpired,
 	}
 }
@@ -45,6 +45,7 @@ func (s changeService) CreateConsumer(ctx context.Context, request *qgraphv1.Cre
 	return response, s.withFeed(ctx, 0, func(ctx context.Context, feed changefeed.Client, versions epoch) error {
 		put := &wire.PutConsumerRequest{Replaces: request.Reset_, Consumer: &wire.Consumer{
 			Name: request.Name, Owner: request.Owner, Prefixes: request.Prefixes, IsShared: request.Shared, Cursor: request.After,
+			ExcludedPrefixes: request.ExcludedPrefixes, PartitionCount: request.Partitions,
 		}}
 		stored, err := versions.changeConsumer(ctx, feed, &wire.FeedRequest{PutConsumer: put}, request.ExpectedVersion)
 		if err == nil {

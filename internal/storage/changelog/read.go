@@ -3,6 +3,7 @@ package changelog
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"sort"
 
@@ -78,7 +79,7 @@ func (l *Log) ReadChanges(request *wire.ShardChangesRequest, through committime.
 		for _, s := range v.memory {
 			for _, b := range s.blocks {
 				if b.lowestTime <= c.through {
-					c.collectChanges(s.shard, b.changes, false)
+					c.collectChanges(s.shard, b.changes, allTimes, false)
 				}
 			}
 		}
@@ -118,29 +119,43 @@ type collectedChange struct {
 	encoded    []byte
 }
 
+// period is a range of commit times, with both ends.
+type period struct{ first, last committime.Time }
+
+var allTimes = period{0, math.MaxUint64}
+
 func (c *collector) collectSegment(snapshot storage.Snapshot, s *segment, shards []uint32) error {
+	switch {
+	case s.lowestTime > c.through, s.highestWallTimeUs != 0 && s.highestWallTimeUs < c.filter.GetSinceUs():
+		return nil
+	case s.hasKeyIndex && c.filter.HasOneKey():
+		return c.collectKey(snapshot, s, shards)
+	}
 	for _, shard := range shards {
-		if s.lowestTime > c.through {
-			break
-		}
-		err := s.scanBlocks(snapshot, shard, position{highestTime: c.after + 1}, func(stored *wire.ChangeBlock) bool {
-			if stored.LowestRemainingTime > c.through {
-				return false
-			}
-			c.collectChanges(shard, stored.Changes, true)
-			return true
-		})
-		if err != nil {
+		if err := c.collectShard(snapshot, s, shard, allTimes); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (c *collector) collectChanges(shard uint32, changes []byte, mustCopy bool) {
+func (c *collector) collectShard(snapshot storage.Snapshot, s *segment, shard uint32, limits period) error {
+	if max(s.lowestTime, limits.first) > c.through || limits.last <= c.after {
+		return nil
+	}
+	return s.scanBlocks(snapshot, shard, position{highestTime: max(c.after+1, limits.first)}, func(stored *wire.ChangeBlock) bool {
+		if stored.LowestRemainingTime > min(c.through, limits.last) {
+			return false
+		}
+		c.collectChanges(shard, stored.Changes, limits, true)
+		return true
+	})
+}
+
+func (c *collector) collectChanges(shard uint32, changes []byte, limits period, mustCopy bool) {
 	c.scannedBytes += len(changes)
 	for commitTime, encoded := range wire.SplitChanges(changes) {
-		if commitTime <= c.after || commitTime > c.through {
+		if commitTime <= c.after || commitTime > c.through || commitTime < limits.first || commitTime > limits.last {
 			continue
 		}
 		if c.filter != nil && !c.matchesFilter(encoded) {

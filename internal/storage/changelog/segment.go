@@ -43,7 +43,9 @@ type segment struct {
 	number, byteCount uint64
 	lowestTime        committime.Time
 	highestTime       committime.Time // of the ends of its blocks
-	shards            big.Int         // a bit for each
+	highestWallTimeUs int64           // 0: unknown
+	hasKeyIndex       bool
+	shards            big.Int // a bit for each
 }
 
 func compareSegments(a, b *segment) int {
@@ -52,6 +54,7 @@ func compareSegments(a, b *segment) int {
 
 func newSegment(number uint64, header *wire.SegmentHeader) *segment {
 	s := &segment{number: number, byteCount: header.ByteCount, lowestTime: header.LowestTime}
+	s.highestWallTimeUs, s.hasKeyIndex = header.HighestWallTimeUs, header.HasKeyIndex
 	for _, r := range header.Ranges {
 		s.highestTime = max(s.highestTime, r.End.GetHighestTime())
 		s.shards.SetBit(&s.shards, int(r.Shard), 1)
@@ -94,7 +97,7 @@ func writeSegments(store storage.Store, builders []segmentBuilder, expiredTime c
 	return written, store.Write(batch)
 }
 
-// addTo appends the segment's header and blocks to batch, in the order of their keys.
+// addTo appends the segment's header, blocks and key index to batch, in the order of their keys.
 func (b segmentBuilder) addTo(batch *storage.Batch, expiredTime committime.Time) *segment {
 	slices.SortFunc(b.blocks, func(a, b shardBlock) int {
 		return cmp.Or(cmp.Compare(a.shard, b.shard), cmp.Compare(a.start.count, b.start.count))
@@ -116,6 +119,7 @@ func (b segmentBuilder) addTo(batch *storage.Batch, expiredTime committime.Time)
 		header.LowestTime, header.ByteCount = min(header.LowestTime, lowestTime), header.ByteCount+uint64(len(key)+len(value))
 	}
 	slices.Reverse(header.Ranges)
+	mutations = append(mutations, newSegment(b.number, header).buildKeyIndex(b.blocks, header)...)
 	header.ByteCount += uint64(header.SizeVT())
 	mutations[0] = storage.Mutation{Key: encodeHeaderKey(b.number), Value: wire.Encode(header)}
 	batch.Mutations = append(batch.Mutations, mutations...)

@@ -27,6 +27,7 @@ type feedConfig struct {
 	// consumerWorkerCount workers use one consumer.
 	consumerWorkerCount int
 	isConsumerShared    bool
+	partitionCount      uint32 // of the consumer; 0 if it has none
 }
 
 // feedLoad is the state of the feed's readers.
@@ -62,7 +63,10 @@ func (c *config) drawFeed(r random) {
 	case 2:
 		c.feed.retention.MaxBytes, c.feed.mayExpire = drawElement[uint64](r, 8<<10, 32<<10), true
 	default:
-		c.feed.consumerWorkerCount, c.feed.isConsumerShared = r.IntN(4), r.drawBool(0.6)
+		c.feed.consumerWorkerCount, c.feed.isConsumerShared = r.IntN(4), r.drawBool(0.4)
+		if !c.feed.isConsumerShared {
+			c.feed.partitionCount = drawElement[uint32](r, 0, 2, 3)
+		}
 	}
 	if c.feed.mayExpire && c.feed.retention.MaxBytes != 32<<10 {
 		c.feed.raisedAfter = c.faultPhase * 2 / 3
@@ -181,8 +185,11 @@ func (s *simulation) finishFeed() {
 		}
 	}
 	if s.config.feed.consumerWorkerCount > 0 {
-		if err := s.consumer.checkDeliveries(transactions, s.config.feed.isConsumerShared); err != nil {
-			s.failf("the consumer is wrong: %w", err)
+		for partition := range max(s.config.feed.partitionCount, 1) {
+			selected := selectTransactions(transactions, &wire.ReadFeedRequest{PartitionIndex: partition, PartitionCount: s.config.feed.partitionCount})
+			if err := s.consumer.checkDeliveries(selected, partition, s.config.feed.isConsumerShared); err != nil {
+				s.failf("partition %d of the consumer is wrong: %w", partition, err)
+			}
 		}
 		s.startFeedTask(func(c changefeed.Client, t *task) { s.checkClientError(c.DeleteConsumer(t, consumerName)) })
 		s.waitForFeedTasks("the deletion of the consumer")

@@ -23,19 +23,24 @@ type consumerAudit struct {
 // consumerEvent is a delivery, or the start of its acknowledgement.
 type consumerEvent struct {
 	transactions      []*wire.FeedTransaction
+	partition         uint32
 	isAcknowledgement bool
 }
 
 // runConsumerWorker acknowledges most batches, and releases or abandons the others. It ends once the consumer has no
 // transaction of the final state left.
 func (s *simulation) runConsumerWorker(c changefeed.Client, t *task) {
-	put := &wire.PutConsumerRequest{Consumer: &wire.Consumer{Name: consumerName, Cursor: feedcursor.Earliest, IsShared: s.config.feed.isConsumerShared}}
+	put := &wire.PutConsumerRequest{Consumer: &wire.Consumer{
+		Name: consumerName, Cursor: feedcursor.Earliest, IsShared: s.config.feed.isConsumerShared, PartitionCount: s.config.feed.partitionCount,
+	}}
 	for exists := false; !t.isStopped; {
 		var err error
 		var hasBatch bool
 		if t.deadline = never; !exists {
 			_, err = c.PutConsumer(t, put)
-			exists = err == nil
+			if exists = err == nil; needsVersion3(err) {
+				err = t.sleep(pollInterval)
+			}
 		} else if hasBatch, err = s.consumeBatch(c, t); !hasBatch && s.isStateFinal && s.isConsumerAtEnd(c, t) {
 			return
 		}
@@ -54,6 +59,9 @@ func (s *simulation) consumeBatch(c changefeed.Client, t *task) (hasBatch bool, 
 	} else {
 		request.WaitMs, request.LeaseMs = 200, 3000
 	}
+	if count := s.config.feed.partitionCount; count > 0 {
+		request.Partition, request.PartitionCount = new(s.random.Uint32N(count)), count
+	}
 	page, err := c.ReceiveBatch(t, request)
 	if err != nil || len(page.Transactions) == 0 {
 		if err == nil && request.WaitMs == 0 {
@@ -62,7 +70,10 @@ func (s *simulation) consumeBatch(c changefeed.Client, t *task) (hasBatch bool, 
 		return false, err
 	}
 	a := &s.consumer
-	a.events = append(a.events, consumerEvent{transactions: page.Transactions})
+	a.events = append(a.events, consumerEvent{page.Transactions, request.GetPartition(), false})
+	if request.Partition != nil {
+		s.counters["sim_partition_leases"]++
+	}
 	if a.leaseCount++; a.leaseCount > 1 {
 		s.counters["sim_overlapping_leases"]++
 	}
@@ -77,7 +88,7 @@ func (s *simulation) consumeBatch(c changefeed.Client, t *task) (hasBatch bool, 
 		}
 	}
 	if settle.Settlement == wire.Settlement_SETTLEMENT_ACKNOWLEDGE {
-		a.events = append(a.events, consumerEvent{page.Transactions, true})
+		a.events = append(a.events, consumerEvent{page.Transactions, request.GetPartition(), true})
 	}
 	if err := c.SettleBatch(t, settle); !errors.Is(err, changefeed.ErrLeaseLost) {
 		return true, err
@@ -96,14 +107,17 @@ func (s *simulation) isConsumerAtEnd(c changefeed.Client, t *task) bool {
 	return err == nil && len(page.Transactions) == 0 && !page.HasMore
 }
 
-// checkDeliveries requires that the workers have acknowledged every transaction of feed, and that they got each only after
-// acknowledging the earlier ones: all of them or, if isShared, those that change one of its keys.
-func (a *consumerAudit) checkDeliveries(feed []*wire.FeedTransaction, isShared bool) error {
+// checkDeliveries requires that the workers have acknowledged every transaction of feed, which is that of partition, and that they got each
+// only after acknowledging the earlier ones: all of them or, if isShared, those that change one of its keys.
+func (a *consumerAudit) checkDeliveries(feed []*wire.FeedTransaction, partition uint32, isShared bool) error {
 	indexes, isAcknowledged := map[string]int{}, make([]bool, len(feed))
 	for index, t := range feed {
 		indexes[t.Cursor] = index
 	}
 	for _, event := range a.events {
+		if event.partition != partition {
+			continue
+		}
 		isPreceding := slices.Clone(isAcknowledged)
 		for _, t := range event.transactions {
 			index, found := indexes[t.Cursor]

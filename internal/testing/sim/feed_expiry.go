@@ -68,6 +68,9 @@ func countChangeBytes(store *memoryStore, after, through committime.Time) (byteC
 			headerBytes = len(item.Value)
 			return true
 		}
+		if item.Key[headerKeyBytes] == 0xff { // a page of the key index
+			return true
+		}
 		var block wire.ChangeBlock
 		wire.MustDecode(item.Value, &block)
 		for commitTime := range wire.SplitChanges(block.Changes) {

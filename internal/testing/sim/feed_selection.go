@@ -40,13 +40,18 @@ func (s *simulation) readSelections(c changefeed.Client, t *task) {
 			s.selectedFeeds = append(s.selectedFeeds, selected)
 			s.counters["sim_selected_transactions"] += uint64(len(selected.transactions))
 		}
-		if !errors.Is(err, txn.ErrInvalid) || !strings.Contains(err.Error(), wire.FeedNeedsVersion3.Message) {
+		if !needsVersion3(err) {
 			s.checkClientError(err)
 		}
 		if t.deadline = never; !s.isStateFinal {
 			_ = t.sleep(s.random.drawAround(s.config.faultPhase/8) + pollInterval) // the loop checks isStopped
 		}
 	}
+}
+
+// needsVersion3 is true of a refusal by a server that has yet to learn of the upgrade.
+func needsVersion3(err error) bool {
+	return errors.Is(err, txn.ErrInvalid) && strings.Contains(err.Error(), wire.FeedNeedsVersion3.Message)
 }
 
 // drawSelection takes its keys, times and cursors from what the reader of the whole feed has got so far.

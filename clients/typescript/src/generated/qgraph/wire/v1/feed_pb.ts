@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file qgraph/wire/v1/feed.proto.
  */
 export const file_qgraph_wire_v1_feed: GenFile = /*@__PURE__*/
-  fileDesc("ChlxZ3JhcGgvd2lyZS92MS9mZWVkLnByb3RvEg5xZ3JhcGgud2lyZS52MSLNAgoLRmVlZFJlcXVlc3QSLQoEcmVhZBgBIAEoCzIfLnFncmFwaC53aXJlLnYxLlJlYWRGZWVkUmVxdWVzdBIvCgdyZWNlaXZlGAIgASgLMh4ucWdyYXBoLndpcmUudjEuUmVjZWl2ZVJlcXVlc3QSLQoGc2V0dGxlGAMgASgLMh0ucWdyYXBoLndpcmUudjEuU2V0dGxlUmVxdWVzdBI4CgxwdXRfY29uc3VtZXIYBCABKAsyIi5xZ3JhcGgud2lyZS52MS5QdXRDb25zdW1lclJlcXVlc3QSFwoPZGVsZXRlX2NvbnN1bWVyGAUgASgJEhYKDmxpc3RfY29uc3VtZXJzGAYgASgIEioKBmNhbGxlchgHIAEoCzIaLnFncmFwaC53aXJlLnYxLkZlZWRDYWxsZXISGAoQZXhwZWN0ZWRfdmVyc2lvbhgIIAEoBiJHCgpGZWVkQ2FsbGVyEgwKBG5hbWUYASABKAkSEAoIaXNfYWRtaW4YAiABKAgSGQoRcmVhZGFibGVfcHJlZml4ZXMYAyADKAki5AEKD1JlYWRGZWVkUmVxdWVzdBINCgVhZnRlchgBIAEoCRIQCghwcmVmaXhlcxgCIAMoCRINCgVsaW1pdBgDIAEoDRIPCgd3YWl0X21zGAQgASgNEhMKC2lzX2NvbXBsZXRlGAUgASgIEhcKD3BhcnRpdGlvbl9pbmRleBgGIAEoDRIXCg9wYXJ0aXRpb25fY291bnQYByABKA0SDwoHdGhyb3VnaBgIIAEoCRIZChFleGNsdWRlZF9wcmVmaXhlcxgJIAMoCRILCgNrZXkYCiABKAkSEAoIc2luY2VfdXMYCyABKAMiZQoOUmVjZWl2ZVJlcXVlc3QSEAoIY29uc3VtZXIYASABKAkSDQoFbGltaXQYAiABKA0SDwoHd2FpdF9tcxgDIAEoDRIQCghsZWFzZV9tcxgEIAEoDRIPCgdyZWNlaXB0GAUgASgGInEKDVNldHRsZVJlcXVlc3QSEAoIY29uc3VtZXIYASABKAkSLgoKc2V0dGxlbWVudBgCIAEoDjIaLnFncmFwaC53aXJlLnYxLlNldHRsZW1lbnQSDQoFbGVhc2UYAyABKAYSDwoHcmVjZWlwdBgEIAEoBiKHAQoSUHV0Q29uc3VtZXJSZXF1ZXN0EioKCGNvbnN1bWVyGAEgASgLMhgucWdyYXBoLndpcmUudjEuQ29uc3VtZXISEAoIcmVwbGFjZXMYAiABKAgSEgoKcmVxdWVzdF9pZBgDIAEoBhIfChdyZXF1aXJlc191bmRlbGV0ZWRfbmFtZRgEIAEoCCLjAQoNQ29uc3VtZXJUYWJsZRIrCgljb25zdW1lcnMYASADKAsyGC5xZ3JhcGgud2lyZS52MS5Db25zdW1lchIUCgxjaGFuZ2VfY291bnQYAiABKAQSGgoSdmVyc2lvbjJfZGVsZXRpb25zGAMgAygGEjoKDWRlbGV0ZWRfbmFtZXMYBCADKAsyIy5xZ3JhcGgud2lyZS52MS5EZWxldGVkQ29uc3VtZXJOYW1lEhgKEHVubGlzdGVkX3ZlcnNpb24YBSABKAQSHQoVaGFzX3VubGlzdGVkX2RlbGV0aW9uGAYgASgIIjkKE0RlbGV0ZWRDb25zdW1lck5hbWUSEQoJbmFtZV9oYXNoGAEgASgGEg8KB3ZlcnNpb24YAiABKAQi5wEKCENvbnN1bWVyEg8KB3ZlcnNpb24YCCABKAYSFwoPcmVxdWVzdF92ZXJzaW9uGAsgASgEEhIKCnJlcXVlc3RfaWQYCSABKAYSDAoEbmFtZRgBIAEoCRINCgVvd25lchgCIAEoCRIQCghwcmVmaXhlcxgDIAMoCRIRCglpc19zaGFyZWQYBCABKAgSDgoGY3Vyc29yGAUgASgJEg4KBmxhZ19tcxgGIAEoBBISCgppc19leHBpcmVkGAcgASgIEhEKCWlzX2JhY2t1cBgeIAEoCBIUCgxtYXhfbGVhc2VfbXMYCiABKA0ipAIKDEZlZWRSZXNwb25zZRIMCgRwYWdlGAEgASgMEisKCWNvbnN1bWVycxgCIAMoCzIYLnFncmFwaC53aXJlLnYxLkNvbnN1bWVyEhUKDWlzX2xlYXNlX2xvc3QYAyABKAgSEwoLaXNfZGVmZXJyZWQYBiABKAgSFwoPY3VycmVudF92ZXJzaW9uGAcgASgGEg8KB3ZlcnNpb24YCCABKAQSFAoMaGFzX3ZlcnNpb24zGAkgASgIEjsKDXNoYXJkX2NoYW5nZXMYBCABKAsyJC5xZ3JhcGgud2lyZS52MS5TaGFyZENoYW5nZXNSZXNwb25zZRIwCgRjb3B5GAUgASgLMiIucWdyYXBoLndpcmUudjEuQ2hhbmdlQ29weVJlc3BvbnNlInIKCEZlZWRQYWdlEjUKDHRyYW5zYWN0aW9ucxgBIAMoCzIfLnFncmFwaC53aXJlLnYxLkZlZWRUcmFuc2FjdGlvbhIOCgZjdXJzb3IYAiABKAkSEAoIaGFzX21vcmUYAyABKAgSDQoFbGVhc2UYBCABKAYidwoPRmVlZFRyYW5zYWN0aW9uEg4KBmN1cnNvchgBIAEoCRIUCgx3YWxsX3RpbWVfdXMYAiABKAMSEQoJcHJpbmNpcGFsGAMgASgJEisKB2NoYW5nZXMYBCADKAsyGi5xZ3JhcGgud2lyZS52MS5GZWVkQ2hhbmdlIrQBCgpGZWVkQ2hhbmdlEgsKA2tleRgBIAEoCRISCgppc19kZWxldGVkGAIgASgIEhIKCmlzX3dyaXR0ZW4YAyABKAgSDwoHY29udGVudBgEIAEoDBIPCgd2ZXJzaW9uGAUgASgEEioKBGFkZHMYBiADKAsyHC5xZ3JhcGgud2lyZS52MS5Db3VudGVyRGVsdGESEQoJcGxhY2VtZW50GAcgASgMEhAKCGlzX21vdmVkGAggASgIIi4KDENvdW50ZXJEZWx0YRIPCgdjb3VudGVyGAEgASgJEg0KBWRlbHRhGAIgASgSIrMBCg9QZWVyRmVlZFJlcXVlc3QSCgoCaWQYASABKAYSOgoNc2hhcmRfY2hhbmdlcxgCIAEoCzIjLnFncmFwaC53aXJlLnYxLlNoYXJkQ2hhbmdlc1JlcXVlc3QSKQoEY29weRgDIAEoCzIbLnFncmFwaC53aXJlLnYxLkNoYW5nZVJhbmdlEi0KCGNvbnN1bWVyGAQgASgLMhsucWdyYXBoLndpcmUudjEuRmVlZFJlcXVlc3QqcgoKU2V0dGxlbWVudBIaChZTRVRUTEVNRU5UX1VOU1BFQ0lGSUVEEAASGgoWU0VUVExFTUVOVF9BQ0tOT1dMRURHRRABEhYKElNFVFRMRU1FTlRfUkVMRUFTRRACEhQKEFNFVFRMRU1FTlRfUkVORVcQA0I2WjRnaXRodWIuY29tL2RhbG1vb3ItZnJlaWdodC9xZ3JhcGgvaW50ZXJuYWwvYmFzZS93aXJlYgZwcm90bzM", [file_qgraph_wire_v1_change_log]);
+  fileDesc("ChlxZ3JhcGgvd2lyZS92MS9mZWVkLnByb3RvEg5xZ3JhcGgud2lyZS52MSLNAgoLRmVlZFJlcXVlc3QSLQoEcmVhZBgBIAEoCzIfLnFncmFwaC53aXJlLnYxLlJlYWRGZWVkUmVxdWVzdBIvCgdyZWNlaXZlGAIgASgLMh4ucWdyYXBoLndpcmUudjEuUmVjZWl2ZVJlcXVlc3QSLQoGc2V0dGxlGAMgASgLMh0ucWdyYXBoLndpcmUudjEuU2V0dGxlUmVxdWVzdBI4CgxwdXRfY29uc3VtZXIYBCABKAsyIi5xZ3JhcGgud2lyZS52MS5QdXRDb25zdW1lclJlcXVlc3QSFwoPZGVsZXRlX2NvbnN1bWVyGAUgASgJEhYKDmxpc3RfY29uc3VtZXJzGAYgASgIEioKBmNhbGxlchgHIAEoCzIaLnFncmFwaC53aXJlLnYxLkZlZWRDYWxsZXISGAoQZXhwZWN0ZWRfdmVyc2lvbhgIIAEoBiJHCgpGZWVkQ2FsbGVyEgwKBG5hbWUYASABKAkSEAoIaXNfYWRtaW4YAiABKAgSGQoRcmVhZGFibGVfcHJlZml4ZXMYAyADKAki5AEKD1JlYWRGZWVkUmVxdWVzdBINCgVhZnRlchgBIAEoCRIQCghwcmVmaXhlcxgCIAMoCRINCgVsaW1pdBgDIAEoDRIPCgd3YWl0X21zGAQgASgNEhMKC2lzX2NvbXBsZXRlGAUgASgIEhcKD3BhcnRpdGlvbl9pbmRleBgGIAEoDRIXCg9wYXJ0aXRpb25fY291bnQYByABKA0SDwoHdGhyb3VnaBgIIAEoCRIZChFleGNsdWRlZF9wcmVmaXhlcxgJIAMoCRILCgNrZXkYCiABKAkSEAoIc2luY2VfdXMYCyABKAMi0wEKDlJlY2VpdmVSZXF1ZXN0EhAKCGNvbnN1bWVyGAEgASgJEg0KBWxpbWl0GAIgASgNEg8KB3dhaXRfbXMYAyABKA0SEAoIbGVhc2VfbXMYBCABKA0SDwoHcmVjZWlwdBgFIAEoBhIWCglwYXJ0aXRpb24YBiABKA1IAIgBARIXCg9wYXJ0aXRpb25fY291bnQYByABKA0SLQoFcmFuZ2UYCCABKAsyHi5xZ3JhcGgud2lyZS52MS5QYXJ0aXRpb25SYW5nZUIMCgpfcGFydGl0aW9uIo4BCg5QYXJ0aXRpb25SYW5nZRIPCgd2ZXJzaW9uGAEgASgGEg0KBWFmdGVyGAIgASgJEg8KB3Rocm91Z2gYAyABKAkSEAoIaXNfZW1wdHkYBCABKAgSKgoIY29uc3VtZXIYBSABKAsyGC5xZ3JhcGgud2lyZS52MS5Db25zdW1lchINCgVsZWFzZRgGIAEoBiKEAQoNU2V0dGxlUmVxdWVzdBIQCghjb25zdW1lchgBIAEoCRIuCgpzZXR0bGVtZW50GAIgASgOMhoucWdyYXBoLndpcmUudjEuU2V0dGxlbWVudBINCgVsZWFzZRgDIAEoBhIPCgdyZWNlaXB0GAQgASgGEhEKCXBhcnRpdGlvbhgFIAEoDSKHAQoSUHV0Q29uc3VtZXJSZXF1ZXN0EioKCGNvbnN1bWVyGAEgASgLMhgucWdyYXBoLndpcmUudjEuQ29uc3VtZXISEAoIcmVwbGFjZXMYAiABKAgSEgoKcmVxdWVzdF9pZBgDIAEoBhIfChdyZXF1aXJlc191bmRlbGV0ZWRfbmFtZRgEIAEoCCLjAQoNQ29uc3VtZXJUYWJsZRIrCgljb25zdW1lcnMYASADKAsyGC5xZ3JhcGgud2lyZS52MS5Db25zdW1lchIUCgxjaGFuZ2VfY291bnQYAiABKAQSGgoSdmVyc2lvbjJfZGVsZXRpb25zGAMgAygGEjoKDWRlbGV0ZWRfbmFtZXMYBCADKAsyIy5xZ3JhcGgud2lyZS52MS5EZWxldGVkQ29uc3VtZXJOYW1lEhgKEHVubGlzdGVkX3ZlcnNpb24YBSABKAQSHQoVaGFzX3VubGlzdGVkX2RlbGV0aW9uGAYgASgIIjkKE0RlbGV0ZWRDb25zdW1lck5hbWUSEQoJbmFtZV9oYXNoGAEgASgGEg8KB3ZlcnNpb24YAiABKAQitgIKCENvbnN1bWVyEg8KB3ZlcnNpb24YCCABKAYSFwoPcmVxdWVzdF92ZXJzaW9uGAsgASgEEhIKCnJlcXVlc3RfaWQYCSABKAYSDAoEbmFtZRgBIAEoCRINCgVvd25lchgCIAEoCRIQCghwcmVmaXhlcxgDIAMoCRIRCglpc19zaGFyZWQYBCABKAgSDgoGY3Vyc29yGAUgASgJEg4KBmxhZ19tcxgGIAEoBBISCgppc19leHBpcmVkGAcgASgIEhEKCWlzX2JhY2t1cBgeIAEoCBIUCgxtYXhfbGVhc2VfbXMYCiABKA0SGQoRZXhjbHVkZWRfcHJlZml4ZXMYDCADKAkSFwoPcGFydGl0aW9uX2NvdW50GA0gASgNEhkKEXBhcnRpdGlvbl9jdXJzb3JzGA4gAygJItMCCgxGZWVkUmVzcG9uc2USDAoEcGFnZRgBIAEoDBIrCgljb25zdW1lcnMYAiADKAsyGC5xZ3JhcGgud2lyZS52MS5Db25zdW1lchIVCg1pc19sZWFzZV9sb3N0GAMgASgIEhMKC2lzX2RlZmVycmVkGAYgASgIEhcKD2N1cnJlbnRfdmVyc2lvbhgHIAEoBhIPCgd2ZXJzaW9uGAggASgEEhQKDGhhc192ZXJzaW9uMxgJIAEoCBI7Cg1zaGFyZF9jaGFuZ2VzGAQgASgLMiQucWdyYXBoLndpcmUudjEuU2hhcmRDaGFuZ2VzUmVzcG9uc2USMAoEY29weRgFIAEoCzIiLnFncmFwaC53aXJlLnYxLkNoYW5nZUNvcHlSZXNwb25zZRItCgVyYW5nZRgKIAEoCzIeLnFncmFwaC53aXJlLnYxLlBhcnRpdGlvblJhbmdlIosBCghGZWVkUGFnZRI1Cgx0cmFuc2FjdGlvbnMYASADKAsyHy5xZ3JhcGgud2lyZS52MS5GZWVkVHJhbnNhY3Rpb24SDgoGY3Vyc29yGAIgASgJEhAKCGhhc19tb3JlGAMgASgIEg0KBWxlYXNlGAQgASgGEhcKD3BhcnRpdGlvbl9jb3VudBgFIAEoDSJ3Cg9GZWVkVHJhbnNhY3Rpb24SDgoGY3Vyc29yGAEgASgJEhQKDHdhbGxfdGltZV91cxgCIAEoAxIRCglwcmluY2lwYWwYAyABKAkSKwoHY2hhbmdlcxgEIAMoCzIaLnFncmFwaC53aXJlLnYxLkZlZWRDaGFuZ2UitAEKCkZlZWRDaGFuZ2USCwoDa2V5GAEgASgJEhIKCmlzX2RlbGV0ZWQYAiABKAgSEgoKaXNfd3JpdHRlbhgDIAEoCBIPCgdjb250ZW50GAQgASgMEg8KB3ZlcnNpb24YBSABKAQSKgoEYWRkcxgGIAMoCzIcLnFncmFwaC53aXJlLnYxLkNvdW50ZXJEZWx0YRIRCglwbGFjZW1lbnQYByABKAwSEAoIaXNfbW92ZWQYCCABKAgiLgoMQ291bnRlckRlbHRhEg8KB2NvdW50ZXIYASABKAkSDQoFZGVsdGEYAiABKBIiswEKD1BlZXJGZWVkUmVxdWVzdBIKCgJpZBgBIAEoBhI6Cg1zaGFyZF9jaGFuZ2VzGAIgASgLMiMucWdyYXBoLndpcmUudjEuU2hhcmRDaGFuZ2VzUmVxdWVzdBIpCgRjb3B5GAMgASgLMhsucWdyYXBoLndpcmUudjEuQ2hhbmdlUmFuZ2USLQoIY29uc3VtZXIYBCABKAsyGy5xZ3JhcGgud2lyZS52MS5GZWVkUmVxdWVzdCpyCgpTZXR0bGVtZW50EhoKFlNFVFRMRU1FTlRfVU5TUEVDSUZJRUQQABIaChZTRVRUTEVNRU5UX0FDS05PV0xFREdFEAESFgoSU0VUVExFTUVOVF9SRUxFQVNFEAISFAoQU0VUVExFTUVOVF9SRU5FVxADQjZaNGdpdGh1Yi5jb20vZGFsbW9vci1mcmVpZ2h0L3FncmFwaC9pbnRlcm5hbC9iYXNlL3dpcmViBnByb3RvMw", [file_qgraph_wire_v1_change_log]);
 
 /**
  * FeedRequest uses the change feed. Exactly one of its operations is set, and each may be repeated.
@@ -226,6 +226,28 @@ export type ReceiveRequest = Message<"qgraph.wire.v1.ReceiveRequest"> & {
    * @generated from field: fixed64 receipt = 5;
    */
   receipt: bigint;
+
+  /**
+   * required for a consumer with partitions
+   *
+   * @generated from field: optional uint32 partition = 6;
+   */
+  partition?: number | undefined;
+
+  /**
+   * Unless it is 0, the count of partitions that the client expects, which is 1 for a consumer without any. If that is wrong, the
+   * page has only the right one.
+   *
+   * @generated from field: uint32 partition_count = 7;
+   */
+  partitionCount: number;
+
+  /**
+   * only servers set it: what the session server has read after an offer
+   *
+   * @generated from field: qgraph.wire.v1.PartitionRange range = 8;
+   */
+  range?: PartitionRange | undefined;
 };
 
 /**
@@ -234,6 +256,56 @@ export type ReceiveRequest = Message<"qgraph.wire.v1.ReceiveRequest"> & {
  */
 export const ReceiveRequestSchema: GenMessage<ReceiveRequest> = /*@__PURE__*/
   messageDesc(file_qgraph_wire_v1_feed, 3);
+
+/**
+ * PartitionRange is the transactions of one partition of a consumer between two cursors. Without through, it is an offer.
+ *
+ * @generated from message qgraph.wire.v1.PartitionRange
+ */
+export type PartitionRange = Message<"qgraph.wire.v1.PartitionRange"> & {
+  /**
+   * of the consumer
+   *
+   * @generated from field: fixed64 version = 1;
+   */
+  version: bigint;
+
+  /**
+   * @generated from field: string after = 2;
+   */
+  after: string;
+
+  /**
+   * @generated from field: string through = 3;
+   */
+  through: string;
+
+  /**
+   * @generated from field: bool is_empty = 4;
+   */
+  isEmpty: boolean;
+
+  /**
+   * In a response:
+   *
+   * with only what selects changes
+   *
+   * @generated from field: qgraph.wire.v1.Consumer consumer = 5;
+   */
+  consumer?: Consumer | undefined;
+
+  /**
+   * @generated from field: fixed64 lease = 6;
+   */
+  lease: bigint;
+};
+
+/**
+ * Describes the message qgraph.wire.v1.PartitionRange.
+ * Use `create(PartitionRangeSchema)` to create a new message.
+ */
+export const PartitionRangeSchema: GenMessage<PartitionRange> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_feed, 4);
 
 /**
  * SettleRequest ends or renews a lease.
@@ -265,6 +337,13 @@ export type SettleRequest = Message<"qgraph.wire.v1.SettleRequest"> & {
    * @generated from field: fixed64 receipt = 4;
    */
   receipt: bigint;
+
+  /**
+   * of that ReceiveRequest; a lease implies its own
+   *
+   * @generated from field: uint32 partition = 5;
+   */
+  partition: number;
 };
 
 /**
@@ -272,7 +351,7 @@ export type SettleRequest = Message<"qgraph.wire.v1.SettleRequest"> & {
  * Use `create(SettleRequestSchema)` to create a new message.
  */
 export const SettleRequestSchema: GenMessage<SettleRequest> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_feed, 4);
+  messageDesc(file_qgraph_wire_v1_feed, 5);
 
 /**
  * @generated from message qgraph.wire.v1.PutConsumerRequest
@@ -312,7 +391,7 @@ export type PutConsumerRequest = Message<"qgraph.wire.v1.PutConsumerRequest"> & 
  * Use `create(PutConsumerRequestSchema)` to create a new message.
  */
 export const PutConsumerRequestSchema: GenMessage<PutConsumerRequest> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_feed, 5);
+  messageDesc(file_qgraph_wire_v1_feed, 6);
 
 /**
  * ConsumerTable is the value of a system object. Its consumers lack the fields after cursor.
@@ -368,7 +447,7 @@ export type ConsumerTable = Message<"qgraph.wire.v1.ConsumerTable"> & {
  * Use `create(ConsumerTableSchema)` to create a new message.
  */
 export const ConsumerTableSchema: GenMessage<ConsumerTable> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_feed, 6);
+  messageDesc(file_qgraph_wire_v1_feed, 7);
 
 /**
  * @generated from message qgraph.wire.v1.DeletedConsumerName
@@ -392,7 +471,7 @@ export type DeletedConsumerName = Message<"qgraph.wire.v1.DeletedConsumerName"> 
  * Use `create(DeletedConsumerNameSchema)` to create a new message.
  */
 export const DeletedConsumerNameSchema: GenMessage<DeletedConsumerName> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_feed, 7);
+  messageDesc(file_qgraph_wire_v1_feed, 8);
 
 /**
  * @generated from message qgraph.wire.v1.Consumer
@@ -477,6 +556,27 @@ export type Consumer = Message<"qgraph.wire.v1.Consumer"> & {
    * @generated from field: uint32 max_lease_ms = 10;
    */
   maxLeaseMs: number;
+
+  /**
+   * From cluster version 3:
+   *
+   * @generated from field: repeated string excluded_prefixes = 12;
+   */
+  excludedPrefixes: string[];
+
+  /**
+   * 0, or above 1; each partition has a cursor and a lease of its own
+   *
+   * @generated from field: uint32 partition_count = 13;
+   */
+  partitionCount: number;
+
+  /**
+   * they apply only if cursor is the lowest of them; otherwise all are at cursor
+   *
+   * @generated from field: repeated string partition_cursors = 14;
+   */
+  partitionCursors: string[];
 };
 
 /**
@@ -484,7 +584,7 @@ export type Consumer = Message<"qgraph.wire.v1.Consumer"> & {
  * Use `create(ConsumerSchema)` to create a new message.
  */
 export const ConsumerSchema: GenMessage<Consumer> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_feed, 8);
+  messageDesc(file_qgraph_wire_v1_feed, 9);
 
 /**
  * @generated from message qgraph.wire.v1.FeedResponse
@@ -550,6 +650,13 @@ export type FeedResponse = Message<"qgraph.wire.v1.FeedResponse"> & {
    * @generated from field: qgraph.wire.v1.ChangeCopyResponse copy = 5;
    */
   copy?: ChangeCopyResponse | undefined;
+
+  /**
+   * for a receive of a partition, instead of page
+   *
+   * @generated from field: qgraph.wire.v1.PartitionRange range = 10;
+   */
+  range?: PartitionRange | undefined;
 };
 
 /**
@@ -557,7 +664,7 @@ export type FeedResponse = Message<"qgraph.wire.v1.FeedResponse"> & {
  * Use `create(FeedResponseSchema)` to create a new message.
  */
 export const FeedResponseSchema: GenMessage<FeedResponse> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_feed, 9);
+  messageDesc(file_qgraph_wire_v1_feed, 10);
 
 /**
  * @generated from message qgraph.wire.v1.FeedPage
@@ -588,6 +695,13 @@ export type FeedPage = Message<"qgraph.wire.v1.FeedPage"> & {
    * @generated from field: fixed64 lease = 4;
    */
   lease: bigint;
+
+  /**
+   * see ReceiveRequest
+   *
+   * @generated from field: uint32 partition_count = 5;
+   */
+  partitionCount: number;
 };
 
 /**
@@ -595,7 +709,7 @@ export type FeedPage = Message<"qgraph.wire.v1.FeedPage"> & {
  * Use `create(FeedPageSchema)` to create a new message.
  */
 export const FeedPageSchema: GenMessage<FeedPage> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_feed, 10);
+  messageDesc(file_qgraph_wire_v1_feed, 11);
 
 /**
  * @generated from message qgraph.wire.v1.FeedTransaction
@@ -631,7 +745,7 @@ export type FeedTransaction = Message<"qgraph.wire.v1.FeedTransaction"> & {
  * Use `create(FeedTransactionSchema)` to create a new message.
  */
 export const FeedTransactionSchema: GenMessage<FeedTransaction> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_feed, 11);
+  messageDesc(file_qgraph_wire_v1_feed, 12);
 
 /**
  * FeedChange is what a transaction has done to one object, in the order of the fields.
@@ -699,7 +813,7 @@ export type FeedChange = Message<"qgraph.wire.v1.FeedChange"> & {
  * Use `create(FeedChangeSchema)` to create a new message.
  */
 export const FeedChangeSchema: GenMessage<FeedChange> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_feed, 12);
+  messageDesc(file_qgraph_wire_v1_feed, 13);
 
 /**
  * @generated from message qgraph.wire.v1.CounterDelta
@@ -721,7 +835,7 @@ export type CounterDelta = Message<"qgraph.wire.v1.CounterDelta"> & {
  * Use `create(CounterDeltaSchema)` to create a new message.
  */
 export const CounterDeltaSchema: GenMessage<CounterDelta> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_feed, 13);
+  messageDesc(file_qgraph_wire_v1_feed, 14);
 
 /**
  * PeerFeedRequest has one of its requests.
@@ -759,7 +873,7 @@ export type PeerFeedRequest = Message<"qgraph.wire.v1.PeerFeedRequest"> & {
  * Use `create(PeerFeedRequestSchema)` to create a new message.
  */
 export const PeerFeedRequestSchema: GenMessage<PeerFeedRequest> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_feed, 14);
+  messageDesc(file_qgraph_wire_v1_feed, 15);
 
 /**
  * @generated from enum qgraph.wire.v1.Settlement

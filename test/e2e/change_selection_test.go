@@ -1,0 +1,142 @@
+package e2e
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph"
+	"github.com/dalmoor-freight/qgraph/internal/net/auth"
+)
+
+const partitionedKeyCount = 20
+
+// putRounds writes the values 0, 1 and 2 to all keys under prefix, in one transaction each.
+func putRounds(t *testing.T, client *qgraph.Client, prefix string) {
+	for round := range 3 {
+		requireNoError(t, client.Update(newStepContext(t), func(tx *qgraph.Tx) (err error) {
+			for index := range partitionedKeyCount {
+				err = errors.Join(err, tx.Put(fmt.Sprint(prefix, index), fmt.Append(nil, round)))
+			}
+			return errors.Join(err, tx.Put(prefix+"gps", nil))
+		}))
+	}
+}
+
+// expectRounds requires that each key of putRounds has its three values in order, in one partition.
+func expectRounds(t *testing.T, transactions []qgraph.CommittedTransaction) {
+	t.Helper()
+	values := map[string]string{}
+	for _, transaction := range transactions {
+		for _, change := range transaction.Changes {
+			values[fmt.Sprint(change.Key, "@", transaction.Partition)] += string(change.Object.Value)
+		}
+	}
+	if len(values) != partitionedKeyCount || !slices.Equal(slices.Compact(slices.Collect(maps.Values(values))), []string{"012"}) {
+		t.Errorf("the values by key and partition are %v, expected 012 for each of %d keys", values, partitionedKeyCount)
+	}
+}
+
+func testPartitions(t *testing.T, c *securedCluster, client *qgraph.Client) {
+	options := qgraph.ChangesOptions{After: getLatestCursor(t, client), ExcludedPrefixes: []string{"read/gps"}, Partitions: 3}
+	putRounds(t, client, "read/")
+	options.Through = getLatestCursor(t, client)
+	putObject(t, client, "read/0", "late")
+	var transactions []qgraph.CommittedTransaction
+	for options.Partition = range options.Partitions {
+		for transaction, err := range client.Changes(newStepContext(t), options) {
+			requireNoError(t, err)
+			transactions = append(transactions, transaction)
+		}
+	}
+	expectRounds(t, transactions)
+	text := c.runChanges(t, "--after", options.After, "--through", options.Through, "--partition", "2", "--partitions", "3", "--exclude-prefix", "read/gps")
+	if expected := 3 * len(transactions[len(transactions)-1].Changes); strings.Count(text, "\tput\t") != expected || strings.Count(text, "\troot\t") != 3 {
+		t.Errorf("the command printed %q, expected 3 transactions with %d changes", text, expected)
+	}
+	for _, invalid := range []qgraph.ChangesOptions{{Partition: 1}, {Partition: -1}, {Partition: 3, Partitions: 3}, {Key: "a", Partitions: 2}, {Through: "latest"}} {
+		invalid.After = options.After
+		_, err := client.ReadChanges(newStepContext(t), invalid)
+		expectErrorIs(t, err, qgraph.ErrInvalid)
+	}
+}
+
+func testPartitionedConsumer(t *testing.T, c *securedCluster, client *qgraph.Client) {
+	ctx, options := newStepContext(t), qgraph.ConsumerOptions{Prefixes: []string{"part/"}, ExcludedPrefixes: []string{"part/gps"}, Partitions: 4}
+	_, err := client.CreateConsumer(ctx, "parts", options)
+	requireNoError(t, err)
+	c.runChanges(t, "consumer", "create", "parts", "--prefix", "part/", "--exclude-prefix", "part/gps", "--partitions", "4")
+	putRounds(t, client, "part/")
+	var mutex sync.Mutex
+	var delivered []qgraph.CommittedTransaction
+	consumeAvailable := func() error {
+		return client.Consume(ctx, "parts", qgraph.ConsumeOptions{Limit: 2, StopWhenIdle: true}, func(batch []qgraph.CommittedTransaction) error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			delivered = append(delivered, batch...)
+			return nil
+		})
+	}
+	// While one worker holds a batch of partition 1, another gets all of the other partitions, and nothing of that.
+	errHandler := errors.New("the handler has failed")
+	expectErrorIs(t, client.Consume(ctx, "parts", qgraph.ConsumeOptions{Limit: 1, Partitions: []int{1}}, func([]qgraph.CommittedTransaction) error {
+		return errors.Join(consumeAvailable(), errHandler)
+	}), errHandler)
+	if len(delivered) != 9 || slices.ContainsFunc(delivered, func(transaction qgraph.CommittedTransaction) bool { return transaction.Partition == 1 }) {
+		t.Fatalf("the second worker got\n%sexpected 3 transactions of each partition but 1", formatChanges(delivered))
+	}
+	requireNoError(t, consumeAvailable())
+	expectRounds(t, delivered)
+
+	// A worker that has stopped during its wait leaves no lease.
+	waitCtx, stop := context.WithTimeout(ctx, 100*time.Millisecond)
+	defer stop()
+	expectErrorIs(t, client.Consume(waitCtx, "parts", qgraph.ConsumeOptions{}, nil), context.DeadlineExceeded)
+	putRounds(t, client, "part/")
+	for _, step := range []struct {
+		limit         string
+		expectedCount int
+	}{{"5", 5}, {"0", 7}, {"0", 0}} {
+		text := c.runChanges(t, "--consumer", "parts", "--exec", `sed "s/.*/$QGRAPH_PARTITION/"`, "--json", "--limit", step.limit)
+		if len(strings.Fields(text)) != step.expectedCount || strings.Trim(text, "0123\n") != "" {
+			t.Errorf("with --limit %s, the handlers printed %q, expected %d indexes of partitions", step.limit, text, step.expectedCount)
+		}
+	}
+
+	expectErrorIs(t, client.Consume(ctx, "parts", qgraph.ConsumeOptions{Partitions: []int{4}}, nil), qgraph.ErrInvalid)
+	for _, invalid := range []qgraph.ConsumerOptions{{Prefixes: options.Prefixes, ExcludedPrefixes: options.ExcludedPrefixes}, {Partitions: 2, Shared: true}, {Partitions: -1}} {
+		_, err := client.CreateConsumer(ctx, "parts", invalid)
+		expectErrorIs(t, err, qgraph.ErrInvalid)
+	}
+}
+
+func testKeyHistory(t *testing.T, c *securedCluster, client *qgraph.Client) {
+	const key = "history/load/1"
+	startedAt := time.Now()
+	for _, group := range []string{"north", "south", "east", "west"} {
+		requireNoError(t, client.Update(newStepContext(t), func(tx *qgraph.Tx) error {
+			return errors.Join(tx.Put(key, []byte(group)), tx.SetGroup(key, group), tx.Put(key+"0", nil), tx.Put("history/truck/"+group, nil))
+		}))
+	}
+	reader := c.connectAs(t, "auditor", auth.Rights{Read: []string{"history/load/"}})
+	history := readAllChanges(t, reader, qgraph.ChangesOptions{Key: key, Since: startedAt, Limit: 3})
+	expectSameText(t, strings.ReplaceAll(formatChanges(history), key, ""), "root: =north[]\nroot: =south[]\nroot: =east[]\nroot: =west[]\n")
+	var printed struct{ Cursor string }
+	requireNoError(t, json.Unmarshal([]byte(c.runChanges(t, "--key", key, "--since", history[3].Time.Format(time.RFC3339Nano), "--json")), &printed))
+	expectSameText(t, printed.Cursor, history[3].Cursor)
+	_, err := reader.ReadChanges(newStepContext(t), qgraph.ChangesOptions{Key: "history/truck/north", Since: startedAt})
+	expectErrorIs(t, err, qgraph.ErrPermissionDenied)
+	// The cluster has commits from before the retention.
+	_, err = reader.ReadChanges(newStepContext(t), qgraph.ChangesOptions{Key: key, Since: startedAt.Add(-time.Hour)})
+	expectErrorIs(t, err, qgraph.ErrCursorExpired)
+	if text := c.runChanges(t, "--key", key, "--since", "1h", "--after", "earliest"); strings.Count(text, "\tput\t") != 4 {
+		t.Errorf("the command printed %q, expected 4 changes", text)
+	}
+}
