@@ -47,8 +47,8 @@ type Config struct {
 	// through proxies.
 	DisableDiscovery bool
 	// MaxQueueDelay bounds each wait of a transaction or call in a queue of saturated servers or of a hot object. One that
-	// would wait longer fails with ErrOverloaded. Zero means a third of the time until its deadline. Interactive callers
-	// should set about 100 ms, and pools of workers UnlimitedQueueDelay. WithMaxQueueDelay overrides it.
+	// would wait longer fails with ErrOverloaded. Zero admits what is expected to start within half of the time until its
+	// deadline. Interactive callers should set about 100 ms. WithMaxQueueDelay overrides it.
 	MaxQueueDelay time.Duration
 	// Observers are told about each finished transaction. See LogSlowTransactions and package qgraphotel.
 	Observers []Observer

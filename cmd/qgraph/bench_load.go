@@ -18,7 +18,7 @@ func newOverloadCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	factor := command.Flags().Float64("factor", 4, "offered load, as a multiple of the capacity")
-	maxQueueDelay := command.Flags().Duration("max-queue-delay", 100*time.Millisecond, "the clients' MaxQueueDelay (0: a third of the 3s deadline)")
+	maxQueueDelay := command.Flags().Duration("max-queue-delay", 100*time.Millisecond, "the clients' MaxQueueDelay (0: the default)")
 	addCapacityFlags(command, func(options loadbench.Options, _ []string) error {
 		return loadbench.MeasureOverload(command.Context(), options, *factor, *maxQueueDelay)
 	})

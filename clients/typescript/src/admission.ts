@@ -14,6 +14,7 @@ const maxQueueLength = 1 << 16;
 
 interface Waiter {
   readonly arrivedAtMs: number;
+  readonly earlierStartCount: number;
   slot?: Slot;
   wake?: () => void;
 }
@@ -59,6 +60,7 @@ export class Admission {
   #sequence = 0;
   #limitSetAtMs = performance.now();
   #saturatedUntilMs = 0;
+  #startCount = 0;
 
   /** Servers regulate the rate of background transactions, and grant them no limit. */
   constructor(readonly isBackground: boolean) {}
@@ -67,10 +69,22 @@ export class Admission {
   async admit(deadline: Deadline, requestedDelayMs: number | undefined): Promise<Slot> {
     if (this.#queue.size === 0 && this.#leases.size < this.#limit) return new Slot(this);
     const nowMs = performance.now();
-    const maxDelayMs = chooseMaxQueueDelayMs(requestedDelayMs, deadline.getTimeoutMs());
-    const isAdmitted = this.#isBlocked(nowMs, maxDelayMs) || this.#limiter.admit(nowMs, maxDelayMs, this.#getOldestWaitMs(nowMs), this.#queue.size);
-    if (!isAdmitted || this.#queue.size >= maxQueueLength) throw newOverloadError();
-    return this.#waitInQueue(deadline, { arrivedAtMs: nowMs }, maxDelayMs);
+    const timeoutMs = deadline.getTimeoutMs();
+    const maxDelayMs = chooseMaxQueueDelayMs(requestedDelayMs ?? Infinity, timeoutMs);
+    const maxExpectedMs = requestedDelayMs === undefined && timeoutMs > 0 ? timeoutMs / 2 : Infinity;
+    if (this.#queue.size < maxQueueLength && (this.#isBlocked(nowMs, maxDelayMs) || this.#mayJoinQueue(nowMs, maxDelayMs, maxExpectedMs))) {
+      return this.#waitInQueue(deadline, { arrivedAtMs: nowMs, earlierStartCount: this.#startCount }, maxDelayMs);
+    }
+    await deadline.sleep(0); // a worker that retries at once would otherwise keep the event loop from reading responses
+    throw newOverloadError();
+  }
+
+  #mayJoinQueue(nowMs: number, maxDelayMs: number, maxExpectedMs: number): boolean {
+    const oldestWaitMs = this.#getOldestWaitMs(nowMs);
+    const startCount = this.#startCount - (this.#queue.values().next().value?.earlierStartCount ?? this.#startCount);
+    const isMeasured = oldestWaitMs > maxExpectedMs / 2 && startCount > 0;
+    if (isMeasured && (oldestWaitMs / startCount) * this.#queue.size > maxExpectedMs) return false;
+    return this.#limiter.admit(nowMs, maxDelayMs, oldestWaitMs, this.#queue.size);
   }
 
   async #waitInQueue(deadline: Deadline, waiter: Waiter, maxDelayMs: number): Promise<Slot> {
@@ -137,6 +151,7 @@ export class Admission {
     for (const waiter of this.#queue) {
       if (this.#leases.size >= this.#limit) return;
       this.#queue.delete(waiter);
+      this.#startCount++;
       this.#limiter.recordStart(nowMs, nowMs - waiter.arrivedAtMs);
       waiter.slot = new Slot(this);
       waiter.wake?.();

@@ -38,7 +38,32 @@ test("a waiter starts at its maximum queue delay if the servers are not saturate
   assert.equal((await waiting).admission, admission);
 });
 
-test("the maximum queue delay is a third of the timeout by default, and at most three quarters", () => {
+test("the maximum queue delay of a request is a third of the timeout by default, and at most three quarters", () => {
   assert.deepEqual([undefined, 100, Infinity].map((requestedMs) => chooseMaxQueueDelayMs(requestedMs, 3000)), [1000, 100, 2250]);
   for (const invalid of [0, -1, NaN]) assert.throws(() => checkMaxQueueDelay(invalid), { code: "invalid" });
+});
+
+test("a worker that retries each refusal at once lets other tasks run", async () => {
+  const { admission, slot } = await createFullAdmission(true);
+  await assert.rejects(admission.admit(deadline, 1), { code: "overloaded" });
+  const waiting = admission.admit(deadline, Infinity);
+  let hasTimerFired = false;
+  setTimeout(() => (hasTimerFired = true), 0);
+  for (let count = 0; count < 100 && !hasTimerFired; count++) await assert.rejects(admission.admit(deadline, 1), { code: "overloaded" });
+  assert.ok(hasTimerFired);
+  slot.finish();
+  (await waiting).finish();
+});
+
+test("by default a waiter stays past a third of its timeout, and an arrival that would wait for over half is refused", async (context) => {
+  let nowMs = 0;
+  context.mock.method(performance, "now", () => nowMs);
+  const { admission, slot } = await createFullAdmission(true);
+  const longDeadline = new Deadline(2400);
+  context.after(() => longDeadline.dispose());
+  const waiters = Array.from({ length: 4 }, () => admission.admit(longDeadline, undefined));
+  nowMs = 900;
+  slot.finish();
+  await assert.rejects(admission.admit(longDeadline, undefined), { code: "overloaded" });
+  for (const waiter of waiters) (await waiter).finish();
 });

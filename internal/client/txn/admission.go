@@ -20,6 +20,10 @@ const (
 	// The limit rises if no server has granted one for silenceTimeout.
 	silenceTimeout        = 2 * timeouts.Poll
 	maxQueuedTransactions = 1 << 16
+	// Past a burst of refusalBurstCount, refusals return refusalInterval apart. Workers that retry at once would otherwise
+	// spend every core on them.
+	refusalInterval   = 10 * time.Microsecond
+	refusalBurstCount = 64
 )
 
 var errNotAdmitted = fmt.Errorf("%w: the servers are saturated, and the transaction cannot start within its maximum queue delay", ErrOverloaded)
@@ -36,6 +40,8 @@ type admission struct {
 	queue          list.List // of *admissionWaiter
 	limiter        queuedelay.Limiter
 	saturatedUntil time.Duration
+	startCount     int // of the waiters
+	nextRefusalAt  time.Duration
 }
 
 type totalOutage struct {
@@ -44,8 +50,9 @@ type totalOutage struct {
 }
 
 type admissionWaiter struct {
-	arrivedAt time.Duration
-	wake      chan struct{}
+	arrivedAt         time.Duration
+	earlierStartCount int // the admission's startCount at arrivedAt
+	wake              chan struct{}
 	// One of these is set when it leaves the queue.
 	slot slotID
 	err  error
@@ -108,8 +115,31 @@ func (a *admission) tryAdmit(now time.Duration) slotID {
 	return a.slots.acquire(now)
 }
 
-// admit returns a slot once a transaction may start. requestedDelay is Options.MaxQueueDelay.
+// QueueDelays bound the wait of a transaction for its start.
+type QueueDelays struct {
+	// Max is the maximum queue delay, which the timeout may lower.
+	Max time.Duration
+	// MaxExpected, unless 0, refuses an arrival at once that would wait for longer at the queue's measured rate.
+	MaxExpected time.Duration
+}
+
+// admit returns a slot once a transaction may start. requestedDelay is Options.MaxQueueDelay. By default, a transaction
+// that has joined the queue stays for as long as it can commit in time, so a burst that fits its timeout is served.
 func (a *admission) admit(ctx context.Context, runtime Runtime, requestedDelay time.Duration) (slotID, error) {
+	return a.admitWithin(ctx, runtime, func() QueueDelays {
+		if requestedDelay > 0 {
+			return QueueDelays{Max: requestedDelay}
+		}
+		delays := QueueDelays{Max: queuedelay.Unlimited}
+		if remaining, hasDeadline := runtime.GetRemainingTime(ctx); hasDeadline {
+			delays.MaxExpected = remaining / 2
+		}
+		return delays
+	})
+}
+
+// admitWithin calls chooseDelays only if the transaction must wait.
+func (a *admission) admitWithin(ctx context.Context, runtime Runtime, chooseDelays func() QueueDelays) (slotID, error) {
 	now := runtime.GetMonotonicTime()
 	if outage := a.outage.Load(); outage != nil && now < outage.expiresAt && a.slots.count.Load() >= min(a.limit.Load(), workcost.InitialLimit) {
 		return 0, outage.err
@@ -117,16 +147,34 @@ func (a *admission) admit(ctx context.Context, runtime Runtime, requestedDelay t
 	if slot := a.tryAdmit(now); slot != 0 {
 		return slot, nil
 	}
-	maxDelay, oldestAge := chooseMaxQueueDelay(ctx, runtime, requestedDelay), time.Duration(0)
+	delays := chooseDelays()
+	delays.Max = chooseMaxQueueDelay(ctx, runtime, delays.Max)
 	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if oldest := a.queue.Front(); oldest != nil {
-		oldestAge = now - oldest.Value.(*admissionWaiter).arrivedAt
+	if a.queue.Len() < maxQueuedTransactions && (a.isBlockedLocked(now, delays.Max) || a.mayJoinQueueLocked(now, delays)) {
+		defer a.mutex.Unlock()
+		return a.waitInQueueLocked(ctx, runtime, now, delays.Max)
 	}
-	if a.queue.Len() >= maxQueuedTransactions || !a.isBlockedLocked(now, maxDelay) && !a.limiter.Admit(now, maxDelay, oldestAge, a.queue.Len()) {
-		return 0, errNotAdmitted
+	a.nextRefusalAt = min(max(a.nextRefusalAt, now-refusalBurstCount*refusalInterval)+refusalInterval, now+min(delays.Max, timeouts.Stall))
+	pause := a.nextRefusalAt - now
+	if a.mutex.Unlock(); pause > 0 {
+		_ = runtime.Sleep(ctx, pause, nil) // the refusal is the better explanation
 	}
-	return a.waitInQueueLocked(ctx, runtime, now, maxDelay)
+	return 0, errNotAdmitted
+}
+
+// mayJoinQueueLocked measures the rate over the wait of the oldest waiter, once that is too long to be only a stall or a
+// change of the limit.
+func (a *admission) mayJoinQueueLocked(now time.Duration, delays QueueDelays) bool {
+	oldestAge, startCount := time.Duration(0), 0
+	if front := a.queue.Front(); front != nil {
+		oldest := front.Value.(*admissionWaiter)
+		oldestAge, startCount = now-oldest.arrivedAt, a.startCount-oldest.earlierStartCount
+	}
+	isMeasured := delays.MaxExpected > 0 && oldestAge > delays.MaxExpected/2 && startCount > 0
+	if isMeasured && oldestAge/time.Duration(startCount)*time.Duration(a.queue.Len()) > delays.MaxExpected {
+		return false
+	}
+	return a.limiter.Admit(now, delays.Max, oldestAge, a.queue.Len())
 }
 
 // isBlockedLocked reports whether the slots are held by transactions that wait for something other than capacity. A waiter
@@ -146,7 +194,7 @@ func chooseMaxQueueDelay(ctx context.Context, runtime Runtime, requested time.Du
 
 // waitInQueueLocked unlocks the mutex while it sleeps.
 func (a *admission) waitInQueueLocked(ctx context.Context, runtime Runtime, now, maxDelay time.Duration) (_ slotID, err error) {
-	waiter := &admissionWaiter{arrivedAt: now, wake: make(chan struct{}, 1)}
+	waiter := &admissionWaiter{arrivedAt: now, earlierStartCount: a.startCount, wake: make(chan struct{}, 1)}
 	element := a.queue.PushBack(waiter)
 	defer a.queue.Remove(element)
 	for {
@@ -187,6 +235,7 @@ func (a *admission) raiseLimitIfSilentLocked(now time.Duration) {
 func (a *admission) admitQueuedLocked(now time.Duration) {
 	for a.slots.expire(now); a.queue.Len() > 0 && a.slots.count.Load() < a.limit.Load(); {
 		waiter := a.queue.Remove(a.queue.Front()).(*admissionWaiter)
+		a.startCount++
 		a.limiter.RecordStart(now, now-waiter.arrivedAt)
 		waiter.slot = a.slots.acquire(now)
 		signalWake(waiter.wake)

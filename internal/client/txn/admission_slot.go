@@ -64,9 +64,9 @@ func (e *Engine) TryAdmit(slot *Slot) bool {
 	return slot.id != 0
 }
 
-// Admit fills slot once a transaction may start. In an overload it fails with ErrOverloaded, within maxQueueDelay.
-func (e *Engine) Admit(ctx context.Context, slot *Slot, maxQueueDelay time.Duration) (err error) {
-	slot.id, err = e.admission.admit(ctx, e.runtime, maxQueueDelay)
+// Admit fills slot once a transaction may start. In an overload it fails with ErrOverloaded, within delays.Max.
+func (e *Engine) Admit(ctx context.Context, slot *Slot, delays QueueDelays) (err error) {
+	slot.id, err = e.admission.admitWithin(ctx, e.runtime, func() QueueDelays { return delays })
 	return err
 }
 

@@ -25,12 +25,21 @@ func (w *Worker) admitCall(c *call) {
 		return
 	}
 	w.startTask(func(ctx context.Context) {
-		if err := w.engine.Admit(ctx, &c.slot, min(c.request.GetMaxQueueDelay(), c.request.GetTimeout()/2)); err != nil {
+		if err := w.engine.Admit(ctx, &c.slot, c.chooseQueueDelays()); err != nil {
 			w.refuseCall(c, fmt.Errorf("%w: the server receives more calls than the cluster completes", txn.ErrOverloaded))
 		} else {
 			q.addCall(c)
 		}
 	})
+}
+
+// chooseQueueDelays leaves half of the timeout for the sequencer's queue and the commit.
+func (c *call) chooseQueueDelays() txn.QueueDelays {
+	maxDelay := c.request.GetTimeout() / 2
+	if c.request.MaxQueueDelayMs != 0 {
+		return txn.QueueDelays{Max: min(c.request.GetMaxQueueDelay(), maxDelay)}
+	}
+	return txn.QueueDelays{Max: maxDelay, MaxExpected: maxDelay / 2}
 }
 
 // refuseCall answers c, which no attempt carries. Its client does not repeat it.

@@ -48,7 +48,9 @@ func TestOverloadedCallsKeepTheirGoodputAndAreRefusedEarly(t *testing.T) {
 
 func TestOverloadedCallsAreRefusedEarlyByDefault(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, checkOverloadedCalls(t, 0))
+	if err := checkOverloadedCalls(t, 0); err != nil {
+		t.Error(err)
+	}
 }
 
 // checkOverloadedCalls returns an error if refusals are late. Any other violation fails t.

@@ -14,7 +14,6 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/protocol/coordinator"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
 	"github.com/dalmoor-freight/qgraph/internal/testing/bench/generator"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // saturableCapacity is the rate of a saturableCluster's transfers in a closed loop.
@@ -219,7 +218,9 @@ func TestBurstDuringTheLossOfAServerCommitsAndEndsQuickly(t *testing.T) {
 // The burst fits its timeout, but takes over a third of it.
 func TestBurstThatFitsItsTimeoutIsNotRefusedByDefault(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, checkBurstDuringServerLoss(t, 0))
+	if err := checkBurstDuringServerLoss(t, 0); err != nil {
+		t.Error(err)
+	}
 }
 
 // checkBurstDuringServerLoss returns an error if a transaction fails. A slow recovery fails t.
