@@ -33,7 +33,7 @@ type sizeCosts struct {
 	start        traffic // per server and shard: a server learns each shard's route and position
 	idle         traffic // per server and second
 	commit       traffic // per commit
-	layoutChange traffic // per server, for the move of one replica
+	layoutChange traffic // per server, for the move of one leader's replica
 	restart      traffic // per server, for one server's crash and return
 }
 
@@ -103,7 +103,8 @@ func measureSizeCosts(t *testing.T, serverCount, shardCount int, commitsPerServe
 
 	costs.layoutChange = c.measureTraffic(t, "layout change", servers, func() {
 		c.changeLayout(func(layout *wire.Layout) {
-			layout.Shards[1] = c.completeReplicaSet(layout, layout.Shards[1].Servers[:4])
+			set := layout.Shards[1]
+			set.Servers = append(set.Servers[1:], uint32(serverCount/2))
 		})
 		c.runLong(time.Second)
 	})
