@@ -1,9 +1,11 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/paxos"
 	"github.com/dalmoor-freight/qgraph/internal/storage"
@@ -13,16 +15,18 @@ const (
 	// Received items reach the Store in batches of incomingBatchBytes. It adds each as a table of its own,
 	// which causes far less compaction than writes that mix several shards.
 	incomingBatchBytes = 2 << 20
+	// maxIncomingWriteCount batches are compressed and synced at once, each of another transfer.
+	maxIncomingWriteCount = 4
 	// A receiver that waits for its own disk repeats its last acknowledgement at this interval, so that
 	// the sender's transferIdleTimeout does not expire.
 	transferKeepAliveInterval = 2 * time.Second
 )
 
-// transferReceiver buffers the items of incoming transfers, and writes one batch at a time. It withholds
+// transferReceiver buffers the items of incoming transfers, and writes them in batches. It withholds
 // acknowledgements while it has more than Limits.TransferBufferBytes (journal/catch-up.md).
 type transferReceiver struct {
-	incoming []*incomingTransfer
-	writing  *incomingTransfer // whose batch the Store is writing, or nil
+	incoming   []*incomingTransfer
+	writeCount int // the batches that the Store is writing
 }
 
 // incomingTransfer writes to a new generation, named by the transfer's ID, so that it is installed atomically (S13).
@@ -44,8 +48,8 @@ type incomingTransfer struct {
 	// The sender reports copiedChangeBytes as progress, without which the controller would replace this server.
 	copiedChangeBytes uint64
 
-	activeAt, repliedAt, writtenAt   time.Duration
-	hasWritten, isInstalled, isEnded bool
+	activeAt, repliedAt, writtenAt              time.Duration
+	isWriting, hasWritten, isInstalled, isEnded bool
 }
 
 func (t *incomingTransfer) isComplete() bool { return t.hasLastChunk }
@@ -140,20 +144,18 @@ func (n *Node) openIncoming(from uint32, chunk *wire.CheckpointChunk) *incomingT
 }
 
 // advanceIncoming installs the transfers whose items are all in the Store and whose changes have arrived, acknowledges the chunks for
-// which the buffer has room, and starts the write of the transfer that has waited longest.
+// which the buffer has room, and starts the writes of the transfers that have waited longest.
 func (n *Node) advanceIncoming() {
 	isBufferFull, unreadable := n.countBufferedBytes() > n.limits.TransferBufferBytes, n.store.GetUnreadableRanges()
-	var next *incomingTransfer
+	var writable []*incomingTransfer
 	for _, t := range n.incoming {
 		// The first write deletes the new generation's keys, if damage next to them has made them unreadable.
 		needsWrite := t.itemBytes >= incomingBatchBytes || t.itemBytes > 0 && (isBufferFull || t.isComplete()) ||
 			t.isComplete() && !t.hasWritten && unreadable.Overlaps(t.getKeyRange())
 		switch {
-		case t.isEnded || t.isInstalled || t == n.writing:
+		case t.isEnded || t.isInstalled || t.isWriting:
 		case needsWrite:
-			if next == nil || t.writtenAt < next.writtenAt {
-				next = t
-			}
+			writable = append(writable, t)
 		case n.findAwaitedGap(t) != nil:
 		case t.isComplete():
 			n.install(t)
@@ -161,27 +163,25 @@ func (n *Node) advanceIncoming() {
 			n.acknowledgeChunks(t, t.receivedCount)
 		}
 	}
-	if next != nil && n.writing == nil {
-		n.writeItems(next, !next.hasWritten && unreadable.Overlaps(next.getKeyRange()))
+	slices.SortStableFunc(writable, func(a, b *incomingTransfer) int { return cmp.Compare(a.writtenAt, b.writtenAt) })
+	for _, t := range writable[:min(len(writable), maxIncomingWriteCount-n.writeCount)] {
+		n.writeItems(t, !t.hasWritten && unreadable.Overlaps(t.getKeyRange()))
 	}
 }
 
 func (n *Node) writeItems(t *incomingTransfer, deletesKeysFirst bool) {
 	chunks, batchBytes, keys := t.unwritten, t.itemBytes, t.getKeyRange()
-	n.writing, t.unwritten, t.hasWritten = t, nil, true
+	n.writeCount++
+	t.unwritten, t.isWriting, t.hasWritten = nil, true, true
 	n.env.RunAsync(func() error {
-		batch := &storage.Batch{}
+		batch := &storage.Batch{Mutations: listMutations(keys.Start, chunks)}
 		if deletesKeysFirst {
 			batch.DeletedRanges = []storage.KeyRange{keys}
 		}
-		for _, chunk := range chunks {
-			for i, key := range chunk.Keys {
-				batch.Mutations = append(batch.Mutations, storage.Mutation{Key: slices.Concat(keys.Start, key), Value: chunk.Values[i]})
-			}
-		}
 		return n.store.Write(batch)
 	}, func() {
-		n.writing, t.writtenAt = nil, n.process.Now
+		n.writeCount--
+		t.isWriting, t.writtenAt = false, n.process.Now
 		if t.isEnded {
 			n.deletePartition(t.data.replica.GetShard(), t.id)
 		} else {
@@ -189,6 +189,20 @@ func (n *Node) writeItems(t *incomingTransfer, deletesKeysFirst bool) {
 		}
 		n.advanceIncoming()
 	})
+}
+
+// listMutations returns the items of chunks, with prefix before each key.
+func listMutations(prefix []byte, chunks []*wire.CheckpointChunk) (mutations []storage.Mutation) {
+	var keys buffer.Slab
+	var key []byte
+	for _, chunk := range chunks {
+		mutations = slices.Grow(mutations, len(chunk.Keys))
+		for i, suffix := range chunk.Keys {
+			key = append(append(key[:0], prefix...), suffix...)
+			mutations = append(mutations, storage.Mutation{Key: keys.Clone(key), Value: chunk.Values[i]})
+		}
+	}
+	return mutations
 }
 
 // install replaces the replica's state, and acknowledges the last chunk once that is durable. If the
@@ -231,7 +245,7 @@ func (n *Node) abandonIncoming(t *incomingTransfer) {
 		return
 	}
 	shard := t.data.replica.GetShard()
-	if t.end(); t.hasWritten && t != n.writing {
+	if t.end(); t.hasWritten && !t.isWriting {
 		n.deletePartition(shard, t.id)
 	}
 	n.process.Counters.TransfersAbandoned++

@@ -1,11 +1,11 @@
 package node
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/paxos"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/scheduler"
@@ -162,12 +162,15 @@ func (n *Node) readChunk(t *outgoingTransfer, finish scheduler.FinishCopy) {
 	chunk := &wire.CheckpointChunk{}
 	chunkBytes, isExhausted := 0, false
 	storage.RunAsync(n.env.RunAsync).Read(func() (err error) {
+		var items buffer.Slab
+		var wholeKey []byte
 		isExhausted, err = t.cursor.Read(func(space storage.ColumnFamily, key, value []byte) bool {
 			if chunkBytes > 0 && chunkBytes+len(value) > n.limits.TransferChunkBytes {
 				return false
 			}
 			chunkBytes += len(key) + len(value)
-			chunk.Keys, chunk.Values = append(chunk.Keys, append([]byte{byte(space)}, key...)), append(chunk.Values, bytes.Clone(value))
+			wholeKey = append(append(wholeKey[:0], byte(space)), key...)
+			chunk.Keys, chunk.Values = append(chunk.Keys, items.Clone(wholeKey)), append(chunk.Values, items.Clone(value))
 			return true
 		})
 		return err

@@ -214,14 +214,25 @@ func (h *Host) Tick() {
 func (h *Host) updateReplicationPeers() {
 	h.havePeersChanged = false
 	var peers []uint32
+	addPeer := func(server uint32) {
+		if server != 0 && !slices.Contains(peers, server) {
+			peers = append(peers, server)
+		}
+	}
 	for r := range h.AllReplicas {
-		if r.hasData() {
-			peers = append(peers, listServers(r.log.getLastConfiguration().Configuration)...)
-			peers = append(peers, r.getDesiredServers()...)
-			if r.leader != 0 {
-				peers = append(peers, r.leader)
+		if !r.hasData() {
+			continue
+		}
+		last := r.log.getLastConfiguration()
+		for _, voters := range [...][]*wire.Voter{last.GetVoters(), last.GetOutgoing()} {
+			for _, voter := range voters {
+				addPeer(voter.Server)
 			}
 		}
+		for _, server := range r.getDesiredServers() {
+			addPeer(server)
+		}
+		addPeer(r.leader)
 	}
 	if len(peers) == 0 { // a server without replicas must also notice that it is cut off
 		peers = h.process.Layout.Shards[0].Servers

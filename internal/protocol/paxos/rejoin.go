@@ -201,13 +201,17 @@ func (h *Host) RestorePositions(positions []*wire.ChosenPosition) {
 }
 
 // CapturePositions returns the chosen positions, which a checkpoint must store.
-func (h *Host) CapturePositions() (positions []*wire.ChosenPosition) {
+func (h *Host) CapturePositions() []*wire.ChosenPosition {
+	positions := make([]*wire.ChosenPosition, 0, len(h.rejoins))
+	messages, ballots := make([]wire.ChosenPosition, len(h.rejoins)), make([]wire.Ballot, len(h.rejoins)) // a large cluster has thousands
 	for shard := range h.rejoins {
 		if rejoin := &h.rejoins[shard]; rejoin.chosenPosition.index > 0 || rejoin.needsPosition() {
-			positions = append(positions, &wire.ChosenPosition{
-				Shard: uint32(shard), Index: rejoin.chosenPosition.index, Ballot: rejoin.chosenPosition.ballot.Encode(),
+			ballots[shard] = wire.Ballot{Round: rejoin.chosenPosition.ballot.Round, Incarnation: rejoin.chosenPosition.ballot.Incarnation}
+			messages[shard] = wire.ChosenPosition{
+				Shard: uint32(shard), Index: rejoin.chosenPosition.index, Ballot: &ballots[shard],
 				IsUnconfirmed: !rejoin.isConfirmed, HasLostLog: rejoin.isMarkedEmpty(), LogIncarnations: rejoin.logIncarnations,
-			})
+			}
+			positions = append(positions, &messages[shard])
 		}
 	}
 	return positions

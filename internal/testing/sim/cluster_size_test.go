@@ -84,6 +84,7 @@ func measureSizeCosts(t *testing.T, serverCount, shardCount int, commitsPerServe
 	c.config.usesRealPlacement, c.config.latencySpread = true, 1
 	c.config.limits, c.config.segmentBytes, c.config.flushDelay = node.DefaultLimits(256<<20), 256<<10, 100*time.Microsecond
 	c.config.networkLatency, c.config.clientLatency, c.config.diskLatency = dataCenterHop, dataCenterHop, dataCenterSync
+	c.config.limits.CheckpointInterval = 500 * time.Millisecond // a simulated log takes pages of memory per batch
 	c.editPeerBatch = func(_ *server, batch *wire.PeerBatch) {
 		c.frameCount, c.byteCount = c.frameCount+1, c.byteCount+batch.SizeVT()
 	}
