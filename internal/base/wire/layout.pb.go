@@ -888,6 +888,7 @@ type NodeStatus struct {
 	IndexWarnings       map[string]string `protobuf:"bytes,171,rep,name=index_warnings,json=indexWarnings,proto3" json:"index_warnings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // IndexStatus.warning by name, if this server leads the registry's shard
 	StandbyProgress     *StandbyProgress  `protobuf:"bytes,310,opt,name=standby_progress,json=standbyProgress,proto3" json:"standby_progress,omitempty"`                                                                     // in a standby, if this server leads that object's shard
 	Conflicts           []*KeyConflict    `protobuf:"bytes,180,rep,name=conflicts,proto3" json:"conflicts,omitempty"`                                                                                                        // the worst of this server's clients
+	Contacts            *Contacts         `protobuf:"bytes,54,opt,name=contacts,proto3" json:"contacts,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1097,6 +1098,74 @@ func (x *NodeStatus) GetConflicts() []*KeyConflict {
 	return nil
 }
 
+func (x *NodeStatus) GetContacts() *Contacts {
+	if x != nil {
+		return x.Contacts
+	}
+	return nil
+}
+
+// Contacts has the cluster times at which the current process of each server has first and last answered this one.
+type Contacts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Servers       []uint32               `protobuf:"varint,1,rep,packed,name=servers,proto3" json:"servers,omitempty"`
+	FirstTimes    []uint64               `protobuf:"varint,2,rep,packed,name=first_times,json=firstTimes,proto3" json:"first_times,omitempty"` // parallel to servers
+	LastTimes     []uint64               `protobuf:"varint,3,rep,packed,name=last_times,json=lastTimes,proto3" json:"last_times,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Contacts) Reset() {
+	*x = Contacts{}
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Contacts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Contacts) ProtoMessage() {}
+
+func (x *Contacts) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Contacts.ProtoReflect.Descriptor instead.
+func (*Contacts) Descriptor() ([]byte, []int) {
+	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Contacts) GetServers() []uint32 {
+	if x != nil {
+		return x.Servers
+	}
+	return nil
+}
+
+func (x *Contacts) GetFirstTimes() []uint64 {
+	if x != nil {
+		return x.FirstTimes
+	}
+	return nil
+}
+
+func (x *Contacts) GetLastTimes() []uint64 {
+	if x != nil {
+		return x.LastTimes
+	}
+	return nil
+}
+
 // KeyConflict counts the recent reruns or waits that a key has caused for one reason.
 type KeyConflict struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1113,7 +1182,7 @@ type KeyConflict struct {
 
 func (x *KeyConflict) Reset() {
 	*x = KeyConflict{}
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1194,7 @@ func (x *KeyConflict) String() string {
 func (*KeyConflict) ProtoMessage() {}
 
 func (x *KeyConflict) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1207,7 @@ func (x *KeyConflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyConflict.ProtoReflect.Descriptor instead.
 func (*KeyConflict) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{12}
+	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *KeyConflict) GetKey() string {
@@ -1198,7 +1267,7 @@ type PrincipalLoad struct {
 
 func (x *PrincipalLoad) Reset() {
 	*x = PrincipalLoad{}
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[13]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1279,7 @@ func (x *PrincipalLoad) String() string {
 func (*PrincipalLoad) ProtoMessage() {}
 
 func (x *PrincipalLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[13]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1292,7 @@ func (x *PrincipalLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrincipalLoad.ProtoReflect.Descriptor instead.
 func (*PrincipalLoad) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{13}
+	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PrincipalLoad) GetPrincipal() string {
@@ -1295,7 +1364,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[14]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1376,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[14]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1389,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{14}
+	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReplicaStatus) GetShard() uint32 {
@@ -1463,7 +1532,7 @@ type PendingAttempt struct {
 
 func (x *PendingAttempt) Reset() {
 	*x = PendingAttempt{}
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[15]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1544,7 @@ func (x *PendingAttempt) String() string {
 func (*PendingAttempt) ProtoMessage() {}
 
 func (x *PendingAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[15]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1557,7 @@ func (x *PendingAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingAttempt.ProtoReflect.Descriptor instead.
 func (*PendingAttempt) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{15}
+	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PendingAttempt) GetAttemptTime() uint64 {
@@ -1610,7 +1679,7 @@ const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\boutgoing\x18\x02 \x03(\v2\x15.qgraph.wire.v1.VoterR\boutgoing\"@\n" +
 	"\x06Ballot\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\x9b\f\n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\xd1\f\n" +
 	"\n" +
 	"NodeStatus\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12%\n" +
@@ -1638,7 +1707,8 @@ const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\tconsumers\x18\xaa\x01 \x03(\v2\x18.qgraph.wire.v1.ConsumerR\tconsumers\x12U\n" +
 	"\x0eindex_warnings\x18\xab\x01 \x03(\v2-.qgraph.wire.v1.NodeStatus.IndexWarningsEntryR\rindexWarnings\x12K\n" +
 	"\x10standby_progress\x18\xb6\x02 \x01(\v2\x1f.qgraph.wire.v1.StandbyProgressR\x0fstandbyProgress\x12:\n" +
-	"\tconflicts\x18\xb4\x01 \x03(\v2\x1b.qgraph.wire.v1.KeyConflictR\tconflicts\x1aA\n" +
+	"\tconflicts\x18\xb4\x01 \x03(\v2\x1b.qgraph.wire.v1.KeyConflictR\tconflicts\x124\n" +
+	"\bcontacts\x186 \x01(\v2\x18.qgraph.wire.v1.ContactsR\bcontacts\x1aA\n" +
 	"\x13LastBatchTimesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a;\n" +
@@ -1650,7 +1720,13 @@ const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a@\n" +
 	"\x12IndexWarningsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb5\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"d\n" +
+	"\bContacts\x12\x18\n" +
+	"\aservers\x18\x01 \x03(\rR\aservers\x12\x1f\n" +
+	"\vfirst_times\x18\x02 \x03(\x04R\n" +
+	"firstTimes\x12\x1d\n" +
+	"\n" +
+	"last_times\x18\x03 \x03(\x04R\tlastTimes\"\xb5\x01\n" +
 	"\vKeyConflict\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1d\n" +
@@ -1712,7 +1788,7 @@ func file_qgraph_wire_v1_layout_proto_rawDescGZIP() []byte {
 	return file_qgraph_wire_v1_layout_proto_rawDescData
 }
 
-var file_qgraph_wire_v1_layout_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_qgraph_wire_v1_layout_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_qgraph_wire_v1_layout_proto_goTypes = []any{
 	(*Layout)(nil),          // 0: qgraph.wire.v1.Layout
 	(*Role)(nil),            // 1: qgraph.wire.v1.Role
@@ -1726,23 +1802,24 @@ var file_qgraph_wire_v1_layout_proto_goTypes = []any{
 	(*Configuration)(nil),   // 9: qgraph.wire.v1.Configuration
 	(*Ballot)(nil),          // 10: qgraph.wire.v1.Ballot
 	(*NodeStatus)(nil),      // 11: qgraph.wire.v1.NodeStatus
-	(*KeyConflict)(nil),     // 12: qgraph.wire.v1.KeyConflict
-	(*PrincipalLoad)(nil),   // 13: qgraph.wire.v1.PrincipalLoad
-	(*ReplicaStatus)(nil),   // 14: qgraph.wire.v1.ReplicaStatus
-	(*PendingAttempt)(nil),  // 15: qgraph.wire.v1.PendingAttempt
-	nil,                     // 16: qgraph.wire.v1.NodeStatus.LastBatchTimesEntry
-	nil,                     // 17: qgraph.wire.v1.NodeStatus.CountersEntry
-	nil,                     // 18: qgraph.wire.v1.NodeStatus.GaugesEntry
-	nil,                     // 19: qgraph.wire.v1.NodeStatus.IndexWarningsEntry
-	(*ClusterRole)(nil),     // 20: qgraph.wire.v1.ClusterRole
-	(*RemoteCluster)(nil),   // 21: qgraph.wire.v1.RemoteCluster
-	(*Consumer)(nil),        // 22: qgraph.wire.v1.Consumer
-	(*StandbyProgress)(nil), // 23: qgraph.wire.v1.StandbyProgress
+	(*Contacts)(nil),        // 12: qgraph.wire.v1.Contacts
+	(*KeyConflict)(nil),     // 13: qgraph.wire.v1.KeyConflict
+	(*PrincipalLoad)(nil),   // 14: qgraph.wire.v1.PrincipalLoad
+	(*ReplicaStatus)(nil),   // 15: qgraph.wire.v1.ReplicaStatus
+	(*PendingAttempt)(nil),  // 16: qgraph.wire.v1.PendingAttempt
+	nil,                     // 17: qgraph.wire.v1.NodeStatus.LastBatchTimesEntry
+	nil,                     // 18: qgraph.wire.v1.NodeStatus.CountersEntry
+	nil,                     // 19: qgraph.wire.v1.NodeStatus.GaugesEntry
+	nil,                     // 20: qgraph.wire.v1.NodeStatus.IndexWarningsEntry
+	(*ClusterRole)(nil),     // 21: qgraph.wire.v1.ClusterRole
+	(*RemoteCluster)(nil),   // 22: qgraph.wire.v1.RemoteCluster
+	(*Consumer)(nil),        // 23: qgraph.wire.v1.Consumer
+	(*StandbyProgress)(nil), // 24: qgraph.wire.v1.StandbyProgress
 }
 var file_qgraph_wire_v1_layout_proto_depIdxs = []int32{
 	4,  // 0: qgraph.wire.v1.Layout.restore:type_name -> qgraph.wire.v1.Restore
-	20, // 1: qgraph.wire.v1.Layout.cluster_role:type_name -> qgraph.wire.v1.ClusterRole
-	21, // 2: qgraph.wire.v1.Layout.fence:type_name -> qgraph.wire.v1.RemoteCluster
+	21, // 1: qgraph.wire.v1.Layout.cluster_role:type_name -> qgraph.wire.v1.ClusterRole
+	22, // 2: qgraph.wire.v1.Layout.fence:type_name -> qgraph.wire.v1.RemoteCluster
 	3,  // 3: qgraph.wire.v1.Layout.servers:type_name -> qgraph.wire.v1.ServerInfo
 	5,  // 4: qgraph.wire.v1.Layout.shards:type_name -> qgraph.wire.v1.ReplicaSet
 	6,  // 5: qgraph.wire.v1.Layout.plan:type_name -> qgraph.wire.v1.Plan
@@ -1752,23 +1829,24 @@ var file_qgraph_wire_v1_layout_proto_depIdxs = []int32{
 	5,  // 9: qgraph.wire.v1.Plan.shards:type_name -> qgraph.wire.v1.ReplicaSet
 	8,  // 10: qgraph.wire.v1.Configuration.voters:type_name -> qgraph.wire.v1.Voter
 	8,  // 11: qgraph.wire.v1.Configuration.outgoing:type_name -> qgraph.wire.v1.Voter
-	14, // 12: qgraph.wire.v1.NodeStatus.replicas:type_name -> qgraph.wire.v1.ReplicaStatus
-	16, // 13: qgraph.wire.v1.NodeStatus.last_batch_times:type_name -> qgraph.wire.v1.NodeStatus.LastBatchTimesEntry
-	15, // 14: qgraph.wire.v1.NodeStatus.pending_attempts:type_name -> qgraph.wire.v1.PendingAttempt
-	17, // 15: qgraph.wire.v1.NodeStatus.counters:type_name -> qgraph.wire.v1.NodeStatus.CountersEntry
-	18, // 16: qgraph.wire.v1.NodeStatus.gauges:type_name -> qgraph.wire.v1.NodeStatus.GaugesEntry
-	13, // 17: qgraph.wire.v1.NodeStatus.principal_loads:type_name -> qgraph.wire.v1.PrincipalLoad
-	22, // 18: qgraph.wire.v1.NodeStatus.consumers:type_name -> qgraph.wire.v1.Consumer
-	19, // 19: qgraph.wire.v1.NodeStatus.index_warnings:type_name -> qgraph.wire.v1.NodeStatus.IndexWarningsEntry
-	23, // 20: qgraph.wire.v1.NodeStatus.standby_progress:type_name -> qgraph.wire.v1.StandbyProgress
-	12, // 21: qgraph.wire.v1.NodeStatus.conflicts:type_name -> qgraph.wire.v1.KeyConflict
-	9,  // 22: qgraph.wire.v1.ReplicaStatus.configuration:type_name -> qgraph.wire.v1.Configuration
-	10, // 23: qgraph.wire.v1.ReplicaStatus.last_ballot:type_name -> qgraph.wire.v1.Ballot
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	15, // 12: qgraph.wire.v1.NodeStatus.replicas:type_name -> qgraph.wire.v1.ReplicaStatus
+	17, // 13: qgraph.wire.v1.NodeStatus.last_batch_times:type_name -> qgraph.wire.v1.NodeStatus.LastBatchTimesEntry
+	16, // 14: qgraph.wire.v1.NodeStatus.pending_attempts:type_name -> qgraph.wire.v1.PendingAttempt
+	18, // 15: qgraph.wire.v1.NodeStatus.counters:type_name -> qgraph.wire.v1.NodeStatus.CountersEntry
+	19, // 16: qgraph.wire.v1.NodeStatus.gauges:type_name -> qgraph.wire.v1.NodeStatus.GaugesEntry
+	14, // 17: qgraph.wire.v1.NodeStatus.principal_loads:type_name -> qgraph.wire.v1.PrincipalLoad
+	23, // 18: qgraph.wire.v1.NodeStatus.consumers:type_name -> qgraph.wire.v1.Consumer
+	20, // 19: qgraph.wire.v1.NodeStatus.index_warnings:type_name -> qgraph.wire.v1.NodeStatus.IndexWarningsEntry
+	24, // 20: qgraph.wire.v1.NodeStatus.standby_progress:type_name -> qgraph.wire.v1.StandbyProgress
+	13, // 21: qgraph.wire.v1.NodeStatus.conflicts:type_name -> qgraph.wire.v1.KeyConflict
+	12, // 22: qgraph.wire.v1.NodeStatus.contacts:type_name -> qgraph.wire.v1.Contacts
+	9,  // 23: qgraph.wire.v1.ReplicaStatus.configuration:type_name -> qgraph.wire.v1.Configuration
+	10, // 24: qgraph.wire.v1.ReplicaStatus.last_ballot:type_name -> qgraph.wire.v1.Ballot
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_layout_proto_init() }
@@ -1784,7 +1862,7 @@ func file_qgraph_wire_v1_layout_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qgraph_wire_v1_layout_proto_rawDesc), len(file_qgraph_wire_v1_layout_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1443,6 +1443,7 @@ type Route struct {
 	Round           uint64                 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
 	Servers         []uint32               `protobuf:"varint,4,rep,packed,name=servers,proto3" json:"servers,omitempty"`
 	ReportsPosition bool                   `protobuf:"varint,5,opt,name=reports_position,json=reportsPosition,proto3" json:"reports_position,omitempty"` // the leader answers ELECTION_KIND_POSITION_REQUEST; b69ded6 checks this
+	SuggestedLeader uint32                 `protobuf:"varint,6,opt,name=suggested_leader,json=suggestedLeader,proto3" json:"suggested_leader,omitempty"` // if leader is 0: a server to ask, which the layout does not give the shard
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1510,6 +1511,13 @@ func (x *Route) GetReportsPosition() bool {
 		return x.ReportsPosition
 	}
 	return false
+}
+
+func (x *Route) GetSuggestedLeader() uint32 {
+	if x != nil {
+		return x.SuggestedLeader
+	}
+	return 0
 }
 
 // Prepare asks a shard's leader for its vote. It is sent at most once (S3).
@@ -2810,13 +2818,14 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\x13grantor_incarnation\x18\x02 \x01(\x06R\x12grantorIncarnation\x12\x1c\n" +
 	"\tsuccessor\x18\x03 \x01(\x06R\tsuccessor\x12+\n" +
 	"\x11granted_successor\x18\x05 \x01(\x06R\x10grantedSuccessor\x125\n" +
-	"\x16inherited_incarnations\x18\x04 \x03(\x06R\x15inheritedIncarnations\"\x90\x01\n" +
+	"\x16inherited_incarnations\x18\x04 \x03(\x06R\x15inheritedIncarnations\"\xbb\x01\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x14\n" +
 	"\x05round\x18\x03 \x01(\x04R\x05round\x12\x18\n" +
 	"\aservers\x18\x04 \x03(\rR\aservers\x12)\n" +
-	"\x10reports_position\x18\x05 \x01(\bR\x0freportsPosition\"\x83\x05\n" +
+	"\x10reports_position\x18\x05 \x01(\bR\x0freportsPosition\x12)\n" +
+	"\x10suggested_leader\x18\x06 \x01(\rR\x0fsuggestedLeader\"\x83\x05\n" +
 	"\aPrepare\x12!\n" +
 	"\fattempt_time\x18\x01 \x01(\x04R\vattemptTime\x12#\n" +
 	"\rattempt_nonce\x18\x02 \x01(\x06R\fattemptNonce\x12\x10\n" +

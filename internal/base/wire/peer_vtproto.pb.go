@@ -491,6 +491,7 @@ func (m *Route) CloneVT() *Route {
 	r.Leader = m.Leader
 	r.Round = m.Round
 	r.ReportsPosition = m.ReportsPosition
+	r.SuggestedLeader = m.SuggestedLeader
 	if rhs := m.Servers; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2283,6 +2284,11 @@ func (m *Route) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SuggestedLeader != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SuggestedLeader))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.ReportsPosition {
 		i--
@@ -4103,6 +4109,9 @@ func (m *Route) SizeVT() (n int) {
 	}
 	if m.ReportsPosition {
 		n += 2
+	}
+	if m.SuggestedLeader != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SuggestedLeader))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8390,6 +8399,25 @@ func (m *Route) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ReportsPosition = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuggestedLeader", wireType)
+			}
+			m.SuggestedLeader = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SuggestedLeader |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -51,6 +51,7 @@ type link struct {
 	receivedRound uint64
 	receivedEpoch uint64 // of the last batch from incarnation
 	echoedRound   uint64
+	contact       contactPeriod
 
 	syncedTimeLimit uint64
 
@@ -253,7 +254,7 @@ func (t *Table) Receive(from, relay uint32, batch *wire.PeerBatch) bool {
 	l.receivedEpoch = batch.Epoch
 	isReset := isRestart || hasGap || batch.Resync
 	if batch.TargetIncarnation == t.process.Incarnation {
-		l.echoedRound = batch.EchoedRound
+		l.recordEcho(batch)
 	}
 	t.recordReceipt(l, batch, isReset)
 	l.updatePath(batch, relay, wasAlive && !isRestart)

@@ -98,6 +98,8 @@ func (n *Node) handleRoutes(from uint32, batch *wire.PeerBatch) {
 		if n.IsLeader(queried) {
 			reply := n.links.Send(from)
 			reply.Routes = append(reply.Routes, n.replicas[queried].replica.BuildRoute())
+		} else {
+			n.routes.SuggestLeader(from, queried)
 		}
 	}
 }

@@ -120,7 +120,7 @@ func (n *Node) CaptureStatus() *wire.NodeStatus {
 	status := &wire.NodeStatus{
 		Server: state.Server, Incarnation: state.Incarnation, Ready: awaitedCount == 0, Degraded: n.links.IsDegraded(state.Server),
 		LayoutVersion: state.Layout.Version, Counters: n.executors.SumCounters(), RoutableShardCount: uint32(n.routes.CountRoutable()),
-		CommitLatencyCounts: slices.Clone(state.CommitLatency[:]), LastBatchTimes: map[uint32]uint64{},
+		CommitLatencyCounts: slices.Clone(state.CommitLatency[:]), LastBatchTimes: map[uint32]uint64{}, Contacts: n.links.ListContacts(),
 		Gauges: map[string]uint64{
 			"led_shards":                uint64(n.CountLedShards()),
 			"attempts_in_progress":      uint64(n.commits.CountRows()),

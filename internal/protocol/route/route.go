@@ -13,15 +13,20 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/protocol/nodestate"
 )
 
+// maxUnlikelyTargetCount bounds the servers outside a shard's replica sets that one query asks. Asking all would make
+// an outage cost each pair of servers a message per shard and second.
+const maxUnlikelyTargetCount = 8
+
 // target is the part of a route that every request reads. Those of all shards fit the processor's cache.
 type target struct{ leader, epoch uint32 }
 
 type entry struct {
 	*target
-	round        uint64
-	servers      []uint32
-	missingSince time.Duration // 0 unless the shard is in Table.missing
-	queryAt      time.Duration
+	round           uint64
+	servers         []uint32
+	missingSince    time.Duration // 0 unless the shard is in Table.missing
+	queryAt         time.Duration
+	suggestedLeader uint32 // by another server
 }
 
 // Table has a route for each shard.
@@ -133,6 +138,9 @@ func (t *Table) HandleRoute(from uint32, route *wire.Route) {
 	switch {
 	case route.Leader == 0:
 		t.HandleNotLeader(from, route.Shard)
+		if suggested := route.SuggestedLeader; e.missingSince != 0 && suggested != e.suggestedLeader && suggested != 0 {
+			e.suggestedLeader, e.queryAt = suggested, t.process.Now
+		}
 	case route.Round >= e.round || !t.isRoutable(route.Shard):
 		if e.leader != route.Leader || e.round != route.Round {
 			e.epoch++
@@ -190,7 +198,7 @@ func (t *Table) handleReturn(server uint32) {
 	}
 }
 
-// Tick asks for the missing routes: the replica set at first, later every server.
+// Tick asks for the missing routes: the replica set at first, later also other servers in turn.
 func (t *Table) Tick() {
 	t.missing = slices.DeleteFunc(t.missing, func(shard uint32) bool {
 		e := &t.entries[shard]
@@ -208,12 +216,28 @@ func (t *Table) Tick() {
 func (t *Table) sendQueries(shard uint32, e *entry) {
 	missingDuration := t.process.Now - e.missingSince
 	e.queryAt = t.process.Now + min(max(missingDuration/2, timeouts.Poll), timeouts.Settling)
-	desired := t.process.Layout.Shards[shard].Servers
-	for _, server := range t.process.Layout.Servers {
-		isLikely := slices.Contains(e.servers, server.Id) || slices.Contains(desired, server.Id)
-		if (isLikely || missingDuration > timeouts.Settling) && !t.links.IsSuspected(server.Id) {
-			batch := t.links.Send(server.Id)
+	layout := t.process.Layout
+	targets := slices.Concat(e.servers, layout.Shards[shard].Servers, []uint32{e.suggestedLeader})
+	if missingDuration > timeouts.Settling { // the same ones for all shards, so that their queries share frames
+		first := int(t.process.Server) + int(t.process.Now/timeouts.Settling)*maxUnlikelyTargetCount
+		for offset := range maxUnlikelyTargetCount {
+			targets = append(targets, layout.Servers[(first+offset)%len(layout.Servers)].Id)
+		}
+	}
+	slices.Sort(targets)
+	for _, server := range slices.Compact(targets) {
+		if layout.FindServer(server) != nil && !t.links.IsSuspected(server) {
+			batch := t.links.Send(server)
 			batch.RouteQueries = append(batch.RouteQueries, shard)
 		}
+	}
+}
+
+// SuggestLeader answers a query for a shard that this server does not lead, if it knows a leader that the layout does not name.
+func (t *Table) SuggestLeader(from, shard uint32) {
+	leader := t.targets[shard].leader
+	if t.isRoutable(shard) && leader != t.process.Server && !slices.Contains(t.process.Layout.Shards[shard].Servers, leader) {
+		batch := t.links.Send(from)
+		batch.Routes = append(batch.Routes, &wire.Route{Shard: shard, SuggestedLeader: leader})
 	}
 }

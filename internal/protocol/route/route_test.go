@@ -1,6 +1,7 @@
 package route
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -48,5 +49,27 @@ func TestReconnectedServerWaitsForRoutesBeforeItRefuses(t *testing.T) {
 	}
 	if routes.process.Now += timeouts.Outage; routes.CheckAvailability(0) == nil {
 		t.Errorf("no failure %v after the first link returned", timeouts.Outage)
+	}
+}
+
+func TestMissingRouteIsQueriedAtFewServersAndAtTheSuggestedOne(t *testing.T) {
+	const serverCount, suggested = 1000, 700
+	routes := newTestTable(1)
+	for id := uint32(6); id <= serverCount; id++ {
+		routes.process.Layout.Servers = append(routes.process.Layout.Servers, &wire.ServerInfo{Id: id})
+	}
+	listTargets := func() (servers []uint32) {
+		routes.Tick()
+		routes.links.Flush(func(server uint32, _ *wire.PeerBatch) { servers = append(servers, server) })
+		return servers
+	}
+	routes.FindLeader(0)
+	routes.process.Now += timeouts.Outage
+	if servers := listTargets(); len(servers) <= 4 || len(servers) > 4+maxUnlikelyTargetCount || slices.Contains(servers, suggested) {
+		t.Errorf("the query went to %v, expected the 4 other replicas and up to %d more", servers, maxUnlikelyTargetCount)
+	}
+	routes.HandleRoute(20, &wire.Route{SuggestedLeader: suggested})
+	if servers := listTargets(); !slices.Contains(servers, suggested) || routes.CheckAvailability(0) == nil {
+		t.Errorf("the query went to %v, expected server %d, and a shard that is unavailable until that answers", servers, suggested)
 	}
 }

@@ -34,6 +34,7 @@ type fakeCluster struct {
 	controllers      map[uint32]*Controller
 	startingName     string // of a server that answers without a status
 	isStoreDown      bool
+	contacts         *wire.Contacts // that every server reports
 	copyCount        int
 	accessCounts     [60]uint64 // by shard
 }
@@ -104,7 +105,7 @@ func (f *fakeCluster) CallAdmin(
 		return &wire.AdminResponse{ServerName: f.layout.Servers[index].Name, Layout: f.layout, ForgetState: state}, err
 	}
 	status := &wire.NodeStatus{Server: id, Incarnation: uint64(id), LayoutVersion: f.layout.Version}
-	status.LastBatchTimes = maps.Clone(f.stopTimes)
+	status.LastBatchTimes, status.Contacts = maps.Clone(f.stopTimes), f.contacts
 	for shard, set := range f.layout.Shards {
 		live := slices.DeleteFunc(slices.Clone(f.voters[shard]), f.isDownLocked)
 		if added := placement.Subtract(set.Servers, f.voters[shard]); len(live) >= 3 && !slices.ContainsFunc(added, f.isDownLocked) {

@@ -28,6 +28,7 @@ type outageTracker struct {
 	// recoveryTimes has the cluster time since which each server works whose outage has not ended yet.
 	recoveryTimes map[uint32]uint64
 	hasRelapsed   map[uint32]bool // by server: it has worked and failed again during its outage
+	liveness      livenessTracker
 }
 
 func findOutage(outages []*wire.Outage, id uint32) *wire.Outage {
@@ -46,6 +47,8 @@ func (t *outageTracker) updateOutages(seen *observation, clusterTime uint64) map
 	if t.clusterTime == 0 {
 		previous = seen.layout.Outages
 	}
+	t.liveness.recordReports(seen, partitioned, t.replaceAfter/stabilityDivisor)
+	isWidespread := len(previous) > int(seen.layout.FaultTolerance)
 	copiedBytes, highestCopiedBytes := countCopiedBytes(seen.shards), t.copiedBytes
 	t.outages, t.clusterTime, t.copiedBytes = nil, clusterTime, map[uint32]uint64{}
 	recoveryTimes, hasRelapsed := t.recoveryTimes, t.hasRelapsed
@@ -73,9 +76,14 @@ func (t *outageTracker) updateOutages(seen *observation, clusterTime uint64) map
 		} else if outage == nil {
 			outage = &wire.Outage{Server: id, StartTime: clusterTime}
 		}
+		runningTime := t.liveness.getRunningTime(id, isWidespread)
+		if runningTime > outage.StartTime && !isWorking {
+			outage = &wire.Outage{Server: id, StartTime: min(runningTime, clusterTime), VotingReplicaCount: outage.VotingReplicaCount}
+		}
+		hasRunRecently := runningTime != 0 && t.getTimeSince(runningTime) < t.replaceAfter
 		t.outages = append(t.outages, outage)
 		switch downtime := t.getTimeSince(outage.StartTime); {
-		case server.Lost && (!isReachable || t.hasRelapsed[id]): // an earlier step or controller has waited for it
+		case server.Lost && !hasRunRecently && (!isReachable || t.hasRelapsed[id]): // an earlier step or controller has waited for it
 			downtimes[id] = max(downtime, t.replaceAfter)
 		case !isReachable || !isWorking && downtime >= t.replaceAfter:
 			downtimes[id] = downtime

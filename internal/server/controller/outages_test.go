@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/testing/bubble"
 )
 
@@ -54,6 +55,59 @@ func TestLostServerThatReturnsOnceIsUsedAtOnce(t *testing.T) {
 		f.restartRepeatedly("s7", 1, 80*time.Second, 4*time.Second)
 		if f.GetLayout().FindServer(7).Lost {
 			t.Fatal("s7 is still marked as lost 4 s after its return")
+		}
+	})
+}
+
+const contactInterval = 500 * time.Millisecond
+
+// reportContacts makes the peers of s7 hear it for duration. getStartTime returns when its process has started.
+func (f *fakeCluster) reportContacts(duration time.Duration, getStartTime func() uint64) {
+	for range duration / contactInterval {
+		f.mutex.Lock()
+		f.contacts = &wire.Contacts{Servers: []uint32{7}, FirstTimes: []uint64{getStartTime()}, LastTimes: []uint64{f.GetClusterTime()}}
+		f.mutex.Unlock()
+		time.Sleep(contactInterval)
+	}
+}
+
+func TestServerThatAnswersOnlyItsPeersIsNotReplaced(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		f, _ := startCluster(t, 7)
+		startTime := f.GetClusterTime()
+		time.Sleep(10 * time.Second)
+		replicaCount := f.countReplicas(7)
+		f.stopServers("s7")
+		f.reportContacts(5*time.Minute, func() uint64 { return startTime })
+		if time.Sleep(50 * time.Second); f.countReplicas(7) != replicaCount {
+			t.Fatalf("s7 has %d of its %d replicas 50 s after its last answer, with a delay of 60 s", f.countReplicas(7), replicaCount)
+		}
+		if time.Sleep(20 * time.Second); f.countReplicas(7) > 0 {
+			t.Fatalf("s7 has %d replicas 70 s after its last answer", f.countReplicas(7))
+		}
+	})
+}
+
+func TestAnswersOfShortLivedProcessesDoNotPreventReplacement(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		f, _ := startCluster(t, 7)
+		f.stopServers("s7")
+		f.reportContacts(90*time.Second, func() uint64 { return f.GetClusterTime() - uint64(time.Second.Microseconds()) })
+		if f.countReplicas(7) > 0 {
+			t.Fatalf("s7 has %d replicas after crashing for 90 s", f.countReplicas(7))
+		}
+	})
+}
+
+func TestAnswersOfAServerThatDoesNotCatchUpDoNotPreventReplacement(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		f, _ := startCluster(t, 7)
+		startTime := f.GetClusterTime()
+		f.setVotingLimit("s7", 0)
+		for end := time.Now().Add(70 * time.Second); !f.GetLayout().FindServer(7).Lost; {
+			if f.reportContacts(contactInterval, func() uint64 { return startTime }); time.Now().After(end) {
+				t.Fatal("s7 is not lost after 70 s without progress")
+			}
 		}
 	})
 }
