@@ -28,6 +28,7 @@ const (
 type router struct {
 	routes         atomic.Pointer[routeTable]
 	callCount      atomic.Int64 // since refreshAt was set
+	callRate       atomic.Int64 // per routeLifetime, before that
 	scatteredCount atomic.Int64 // of the calls in flight
 	refreshAt      atomic.Int64 // a monotonic time
 	pausedUntil    atomic.Int64 // likewise
@@ -42,7 +43,9 @@ func (p *Pool) getRoutes(sessionServer *Connection, now int64) *routeTable {
 	if now >= refreshAt && p.refreshAt.CompareAndSwap(refreshAt, now+int64(routeLifetime)) {
 		p.callCount.Store(0)
 		elapsed := now - refreshAt + int64(routeLifetime)
-		isBusy := callCount*int64(routeLifetime) >= busyCallCount*elapsed || now < p.requiredUntil.Load()
+		callRate := callCount * int64(routeLifetime) / elapsed
+		p.callRate.Store(callRate)
+		isBusy := callRate >= busyCallCount || now < p.requiredUntil.Load()
 		if p.config.DisableDiscovery || !isBusy {
 			p.routes.Store(nil)
 		} else {
@@ -84,8 +87,14 @@ func (p *Pool) fetchRoutes(sessionServer *Connection) {
 	_ = sessionServer.enqueue(&call{size: request.SizeVT(), handleResponse: storeRoutes}, request)
 }
 
+// omittedConnection stands for a server to which a client does not connect, because it has enough direct connections.
+var omittedConnection = &Connection{}
+
 // findConnection returns a usable connection to a server of routes, or nil. It does not wait for one.
-func (p *Pool) findConnection(sessionServer *Connection, routes *routeTable, server uint32) *Connection {
+//
+// Unless isRequired, a client opens at most one connection per call and second. So a server's connections are bounded by
+// its load, however many servers and clients there are.
+func (p *Pool) findConnection(sessionServer *Connection, routes *routeTable, server uint32, isRequired bool) *Connection {
 	if server == 0 || int(server) > len(routes.Addresses) {
 		return nil
 	}
@@ -94,9 +103,12 @@ func (p *Pool) findConnection(sessionServer *Connection, routes *routeTable, ser
 		return sessionServer
 	}
 	direct := routes.servers[server-1].Load()
-	if direct == nil {
+	if direct == nil || direct == omittedConnection && isRequired {
 		p.mutex.Lock()
-		direct = p.openDirectLocked(address, routes.clusterID)
+		direct = omittedConnection
+		if isRequired || p.directConnections[address] != nil || int64(len(p.directConnections)) < max(p.callRate.Load(), busyCallCount) {
+			direct = p.openDirectLocked(address, routes.clusterID)
+		}
 		p.mutex.Unlock()
 		routes.servers[server-1].Store(direct)
 	}
@@ -125,10 +137,10 @@ func (p *Pool) routeCall(ctx context.Context, sessionServer *Connection, request
 	case now < p.pausedUntil.Load():
 	case routes == nil:
 	case options.LeaderLocation != 0:
-		chosen = p.findConnection(sessionServer, routes, routes.Leaders[wire.DecodeLocation(options.LeaderLocation, 0)])
+		chosen = p.findConnection(sessionServer, routes, routes.Leaders[wire.DecodeLocation(options.LeaderLocation, 0)], true)
 	case !prefersSessionServer:
 		server, isSplit := routes.chooseServer(request)
-		chosen = p.findConnection(sessionServer, routes, server)
+		chosen = p.findConnection(sessionServer, routes, server, false)
 		if isSplit {
 			if response := p.readFromLeaders(ctx, sessionServer, routes, request.GetRead()); response != nil {
 				return response, true, nil
@@ -187,7 +199,7 @@ func (p *Pool) readFromLeaders(ctx context.Context, sessionServer *Connection, r
 	var parts [maxSplitKeys]*wire.ReadRequest
 	partCount := 0
 	for i, key := range read.Keys {
-		c := p.findConnection(sessionServer, routes, routes.Leaders[read.FindShard(i, sessionServer.sessionServer.ShardCount)])
+		c := p.findConnection(sessionServer, routes, routes.Leaders[read.FindShard(i, sessionServer.sessionServer.ShardCount)], false)
 		if c == nil {
 			c = sessionServer
 		}

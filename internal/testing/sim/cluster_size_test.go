@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/bits"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -43,6 +44,19 @@ type sizedCluster struct {
 	frameCount, byteCount int
 }
 
+func newSizedCluster(serverCount, shardCount int) *sizedCluster {
+	c := &sizedCluster{simulation: newSimulation(1, nil)}
+	configureSize(serverCount, 2, shardCount)(&c.config)
+	c.config.usesRealPlacement, c.config.latencySpread = true, 1
+	c.config.limits, c.config.segmentBytes, c.config.flushDelay = node.DefaultLimits(256<<20), 256<<10, 100*time.Microsecond
+	c.config.networkLatency, c.config.clientLatency, c.config.diskLatency = dataCenterHop, dataCenterHop, dataCenterSync
+	c.config.limits.CheckpointInterval = 500 * time.Millisecond // a simulated log takes pages of memory per batch
+	c.editPeerBatch = func(_ *server, batch *wire.PeerBatch) {
+		c.frameCount, c.byteCount = c.frameCount+1, c.byteCount+batch.SizeVT()
+	}
+	return c
+}
+
 // runLong is runFor without the limit on events.
 func (c *sizedCluster) runLong(duration time.Duration) {
 	for end := c.now + duration; c.now < end; c.eventCount = 0 {
@@ -78,16 +92,8 @@ func (c *sizedCluster) measureTraffic(t *testing.T, name string, divisor float64
 
 // measureSizeCosts runs commitsPerServer a second, of which one in ten is on three shards.
 func measureSizeCosts(t *testing.T, serverCount, shardCount int, commitsPerServer float64) (costs sizeCosts) {
-	c := &sizedCluster{simulation: newSimulation(1, nil)}
+	c := newSizedCluster(serverCount, shardCount)
 	defer c.stopTasks()
-	configureSize(serverCount, 2, shardCount)(&c.config)
-	c.config.usesRealPlacement, c.config.latencySpread = true, 1
-	c.config.limits, c.config.segmentBytes, c.config.flushDelay = node.DefaultLimits(256<<20), 256<<10, 100*time.Microsecond
-	c.config.networkLatency, c.config.clientLatency, c.config.diskLatency = dataCenterHop, dataCenterHop, dataCenterSync
-	c.config.limits.CheckpointInterval = 500 * time.Millisecond // a simulated log takes pages of memory per batch
-	c.editPeerBatch = func(_ *server, batch *wire.PeerBatch) {
-		c.frameCount, c.byteCount = c.frameCount+1, c.byteCount+batch.SizeVT()
-	}
 	servers := float64(serverCount)
 
 	costs.start = c.measureTraffic(t, "start", servers*float64(shardCount), c.startCluster)
@@ -120,11 +126,12 @@ func measureSizeCosts(t *testing.T, serverCount, shardCount int, commitsPerServe
 
 type uniformLoad struct{ startedCount, committedCount int }
 
-// startUniformLoad has one client per two servers, as the peak has.
+// startUniformLoad has as many commits per client as the peak.
 func (c *sizedCluster) startUniformLoad(rate float64, duration time.Duration) *uniformLoad {
 	load, end := &uniformLoad{}, c.now+duration
+	const commitsPerClient = 625
 	var clients []*client
-	for range len(c.servers) / 2 {
+	for range int(rate/commitsPerClient) + 1 {
 		clients = append(clients, c.addClient(1<<20))
 	}
 	var startNext func()
@@ -177,4 +184,22 @@ func TestCostsDoNotGrowWithTheCluster(t *testing.T) {
 	checkGrowth(t, "a commit", small.commit, large.commit)
 	checkGrowth(t, "a change of the layout", small.layoutChange, large.layoutChange)
 	checkGrowth(t, "a restart", small.restart, large.restart)
+}
+
+func TestClientConnectsToNoMoreServersThanItHasCallsPerSecond(t *testing.T) {
+	t.Parallel()
+	const serverCount, commitRate, maxConnectionCount = 100, 30, 75 // a commit has two calls
+	c := newSizedCluster(serverCount, 256)
+	defer c.stopTasks()
+	c.startCluster()
+	load := c.startUniformLoad(commitRate, 10*time.Second)
+	c.runLong(11 * time.Second)
+	connectionCount := 0
+	for p := range c.allProcesses {
+		connectionCount += len(slices.DeleteFunc(slices.Clone(p.connections), func(open *connection) bool { return open == nil }))
+	}
+	if load.committedCount != load.startedCount || connectionCount < commitRate || connectionCount > maxConnectionCount {
+		t.Errorf("%d of %d transactions committed, over %d connections; expected all, over %d to %d",
+			load.committedCount, load.startedCount, connectionCount, commitRate, maxConnectionCount)
+	}
 }
