@@ -99,13 +99,13 @@ func (t *Table) chooseGrantors() []*wire.Voter {
 	var responsive, others []*wire.Voter
 	for _, server := range t.process.Layout.Servers {
 		id := server.Id
-		grantor := &wire.Voter{Server: id, Incarnation: t.links.GetIncarnation(id)}
-		switch {
-		case id == t.process.Server, !t.links.IsReplicationPeer(id), !t.links.IsAlive(id), t.process.Layout.IsForgotten(id):
-		case !t.links.IsResponsive(id):
-			others = append(others, grantor)
-		default:
+		if id == t.process.Server || !t.links.IsReplicationPeer(id) || !t.links.IsAlive(id) || t.process.Layout.IsForgotten(id) {
+			continue
+		}
+		if grantor := (&wire.Voter{Server: id, Incarnation: t.links.GetIncarnation(id)}); t.links.IsResponsive(id) {
 			responsive = append(responsive, grantor)
+		} else {
+			others = append(others, grantor)
 		}
 	}
 	if len(responsive) == 0 {

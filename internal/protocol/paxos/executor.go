@@ -13,6 +13,10 @@ import (
 // More is spread over the period, because it would delay commits.
 const minDuePerTick = 16
 
+// maxCampaignsPerTick bounds the campaigns that follow a timeout. Thousands at once would delay each other beyond
+// their timeouts, and so be repeated without end.
+const maxCampaignsPerTick = 128
+
 // Executor is the state that the replicas of one executor share. Its exported methods may run in parallel with
 // those of the other executors, and only read the Host.
 type Executor struct {
@@ -44,6 +48,7 @@ type Executor struct {
 	scratch         []byte
 
 	leadershipTransferBudget int
+	campaignBudget           int
 	havePeersChanged         bool
 }
 
@@ -74,6 +79,7 @@ func (l *Executor) HandleAccepted(from uint32, encoded []byte) error {
 
 func (l *Executor) tick(isNewPeriod bool) {
 	l.leadershipTransferBudget = max(1, maxLeadershipTransfersPerTick/len(l.host.Executors))
+	l.campaignBudget = max(1, maxCampaignsPerTick/len(l.host.Executors))
 	active := l.active
 	l.active = nil
 	for _, r := range active {

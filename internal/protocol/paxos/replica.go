@@ -97,7 +97,8 @@ func (r *Replica) tick() bool {
 			r.requestRetirement()
 		case r.isWaitingForSlowPromise():
 			r.campaignAt = r.executor.Process.Now + r.getTimeout(electionTimeout)
-		default:
+		case r.executor.campaignBudget > 0:
+			r.executor.campaignBudget--
 			r.startPreVote()
 		}
 	}
