@@ -18,9 +18,11 @@ import (
 // Both formats allow concatenation, so its frames are encoded in parallel.
 const (
 	// changeFileBytes is the size, before compression, from which transactions do not wait for a marker.
-	changeFileBytes       = 32 << 20
+	changeFileBytes       = 16 << 20
 	frameTransactionCount = 2048
-	// maxChangeFileBytes leaves room for twice that, and a last transaction of any size.
+	// A backlog goes to files of maxFileGrowth times that size, so that the latency of an upload does not limit the rate.
+	maxFileGrowth = 4
+	// maxChangeFileBytes leaves room for those, and a last transaction of any size.
 	maxChangeFileBytes  = 256 << 20
 	prefetchedFileCount = 12
 )

@@ -104,7 +104,7 @@ func (c *copier) writeThrough(ctx context.Context, end cut) error {
 		if next.Cursor > end.cursor {
 			break
 		}
-		if byteCount >= 2*c.fileBytes {
+		if byteCount >= maxFileGrowth*c.fileBytes {
 			if err := c.writeFile(ctx, cut{cursor: transactions[len(transactions)-1].Cursor}, transactions, byteCount); err != nil {
 				return err
 			}
