@@ -94,7 +94,7 @@ func newRestoreCommand() *cobra.Command {
 		Long: "Check the backup in FILE, and write it into an empty cluster of any size and shard count. The cluster\n" +
 			"refuses applications until the restore has finished. To continue an interrupted restore, run it again.\n\n" +
 			"With --as-of, restore the state of a continuous backup at its last time marker before TIME, or at a cursor. That needs\n" +
-			"room for one backup in $TMPDIR.",
+			"room for up to three backups in $TMPDIR.",
 		Example: "  qgraph restore fleet.backup\n  qgraph restore s3://backups/fleet --as-of 2027-03-01T14:03:20Z --identity key.txt",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -150,6 +150,8 @@ func newExportCommand() *cobra.Command {
 	command.Flags().BoolVar(&options.SkipsUnavailableShards, "skip-unavailable", false,
 		"to salvage data when shards are lost: omit the shards without a leader, and read each other one at an instant of its own")
 	command.Flags().StringVar(&options.Prefix, "prefix", "", "export only the keys that start with this text")
+	command.Flags().StringVar(&options.CursorPath, "cursor-file", "", "write the cursor at which the change feed continues the export to `FILE`")
+	command.MarkFlagsMutuallyExclusive("cursor-file", "skip-unavailable")
 	formatName := command.Flags().String("format", "",
 		"jsonl, csv (for spreadsheets) or raw-csv (default: csv if FILE ends in .csv, or else jsonl)")
 	command.PreRunE = func(_ *cobra.Command, arguments []string) error {

@@ -24,7 +24,7 @@ const (
 	maxFileGrowth = 4
 	// maxChangeFileBytes leaves room for those, and a last transaction of any size.
 	maxChangeFileBytes  = 256 << 20
-	prefetchedFileCount = 12
+	prefetchedFileCount = 8
 )
 
 var (

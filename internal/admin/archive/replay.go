@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"os"
 	"slices"
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/backup"
 	"github.com/dalmoor-freight/qgraph/internal/admin/changeset"
 	"github.com/dalmoor-freight/qgraph/internal/admin/pipeline"
+	"github.com/dalmoor-freight/qgraph/internal/base/feedcursor"
 	"github.com/dalmoor-freight/qgraph/internal/base/index"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -140,7 +142,10 @@ func (r *Replay) Export(ctx context.Context, options backup.ExportOptions, desti
 		})
 	})
 	if err == nil {
-		backup.ReportExportCursor(r.Progress, r.cursor)
+		// A state has all members of a batch, or none.
+		cursor, clusterID, _ := feedcursor.Parse(r.cursor) // FindPoint has checked it
+		cursor.Member = math.MaxUint16
+		err = options.ReportCursor(r.Progress, cursor.Format(clusterID))
 	}
 	return objectCount, err
 }

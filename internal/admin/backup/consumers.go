@@ -69,6 +69,7 @@ func NewExpiredConsumer(source *wire.Consumer) *wire.Consumer {
 	cursor, _, _ := feedcursor.Parse(source.Cursor) // any value will do
 	return &wire.Consumer{
 		Name: source.Name, Owner: source.Owner, Prefixes: source.Prefixes, IsShared: source.IsShared,
+		ExcludedPrefixes: source.ExcludedPrefixes, PartitionCount: source.PartitionCount,
 		Cursor: cursor.Format(feedcursor.RestoredClusterID),
 	}
 }

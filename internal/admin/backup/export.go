@@ -52,6 +52,8 @@ type ExportOptions struct {
 	Format ExportFormat
 	// SkipsUnavailableShards is snapshot.Config.SkipsUnavailableShards.
 	SkipsUnavailableShards bool
+	// CursorPath, unless it is empty, is a file that gets the cursor once the export is complete.
+	CursorPath string
 }
 
 // Export writes the objects of a snapshot, in no particular order. Unless it skips shards, it reports the snapshot's cursor.
@@ -81,14 +83,20 @@ func Export(ctx context.Context, connected *session.Session, options ExportOptio
 		})
 	})
 	if err == nil && !options.SkipsUnavailableShards {
-		ReportExportCursor(progress, cursor)
+		err = options.ReportCursor(progress, cursor)
 	}
 	return objectCount, err
 }
 
-// ReportExportCursor follows an export that has exactly the transactions through cursor.
-func ReportExportCursor(progress Progress, cursor string) {
-	progress.Report("the change feed continues this export with --after " + cursor)
+// ReportCursor follows an export that has exactly the transactions through cursor.
+func (o ExportOptions) ReportCursor(progress Progress, cursor string) error {
+	if progress.Report("the export has the transactions through the cursor " + cursor); o.CursorPath == "" {
+		return nil
+	}
+	return writeAtomically(o.CursorPath, func(output io.Writer) error {
+		_, err := fmt.Fprintln(output, cursor)
+		return err
+	})
 }
 
 // ObjectSource passes the objects with keys in [start, end) to visit, possibly concurrently. An empty end is no upper bound.

@@ -174,10 +174,14 @@ func (s *Snapshot) releaseShard(ctx context.Context, shard int) {
 }
 
 func (s *Snapshot) sendStep(ctx context.Context, shard int, step wire.SnapshotStep, position uint64) (*wire.Response, error) {
+	options := txn.CallOptions{ClusterID: s.ClusterID}
+	if step == wire.SnapshotStep_SNAPSHOT_STEP_READ_BODIES && position > 0 { // a large shard's pages need not pass through the session server
+		options.LeaderLocation = wire.EncodeLocation(uint32(shard))
+	}
 	response, _, err := s.config.Runtime.Call(ctx, &wire.Request{Operation: &wire.Request_Snapshot{Snapshot: &wire.SnapshotRequest{
 		Snapshot: s.ID, Start: s.config.Start, End: s.config.End, ListsLocations: s.config.ListsLocations,
 		Step: step, Shard: uint32(shard), Server: s.pins[shard].server, Pin: s.pins[shard].id, Cut: s.cut, Position: position,
-	}}}, txn.CallOptions{ClusterID: s.ClusterID})
+	}}}, options)
 	return response, err
 }
 
