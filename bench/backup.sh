@@ -2,13 +2,15 @@
 # Measures backups on five local servers.
 #
 #   continuous  runs reassignments at RATE, and adds one feature after another: the change feed, a continuous backup, two
-#               indexes and a consumer. It prints the CPU per commit and the readers' highest lags.
+#               indexes and a consumer. It prints the CPU per commit and the readers' highest lags, and how fast a
+#               backup that was stopped catches up.
 #   restore     restores a backup without indexes and one with two, three times with each of RESTORING_PROGRAMS.
 #
 # usage: bench/backup.sh continuous|restore [flags of `qgraph bench regional`, such as --fleet large --groups]
 # QGRAPH is the executable, BASE_PORT the first of ten ports, and DURATION the seconds of each run.
 # SERVER_CORES, DRIVER_CORES and TOOL_CORES are lists for taskset.
 set -euo pipefail
+export LC_ALL=C
 mode=${1:?usage: bench/backup.sh continuous|restore [flags]}
 shift
 workload=(--hot-uniform "$@")
@@ -40,9 +42,15 @@ start_reader() {
   reader_pids+=($!)
 }
 
-start_backup() {
-  start_reader backup --continuous "$work_directory/archive"
-  timeout 120 sh -c "until grep -qs 'wrote a full backup' '$work_directory/backup.log'; do sleep 0.1; done"
+start_backup() { start_reader backup --continuous "$work_directory/archive"; }
+
+# The names of the archive's files start with their last cursors.
+measure_backlog() {
+  local cursor started_at
+  cursor=$("$qgraph" changes cursor "$address") started_at=$(date +%s%3N)
+  start_backup
+  until [[ $(ls "$work_directory/archive/changes" | tail -1) > $cursor ]]; do sleep 0.02; done
+  echo "backlog: $((rate * (duration + warm_up) * 1000 / ($(date +%s%3N) - started_at))) txn/s, $(du -sm "$work_directory/archive/changes" | cut -f1) MiB"
 }
 
 get_reader_ticks() { for pid in "${reader_pids[@]}"; do awk '{ printf "%d ", $14 + $15 }' "/proc/$pid/stat"; done; }
@@ -65,9 +73,13 @@ start_cluster
 run_driver --steps load | grep ^load:
 if [[ $mode == continuous ]]; then
   measure_run none
-  "$qgraph" changes enable "$address" >/dev/null
-  measure_run feed
   start_backup
+  timeout 120 sh -c "until grep -qs 'wrote a full backup' '$work_directory/backup.log'; do sleep 0.1; done"
+  kill "${reader_pids[@]}"
+  wait "${reader_pids[@]}"
+  reader_pids=()
+  measure_run feed
+  measure_backlog
   measure_run backup
   create_indexes
   measure_run "backup, indexes"
