@@ -29,6 +29,7 @@ type (
 	ScanOptions = guest.ScanOptions
 	Query       = guest.Query
 	Page        = guest.Page
+	Totals      = guest.Totals
 )
 
 var (

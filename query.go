@@ -2,7 +2,11 @@
 
 package qgraph
 
-import "github.com/dalmoor-freight/qgraph/internal/client/txn"
+import (
+	"encoding/json"
+
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+)
 
 // Query selects a range of an index, of an object's referrers or, without Index and RefersTo, of all keys.
 // Values are encoded by encoding/json, so a time.Time suits a field of the type "time".
@@ -55,3 +59,20 @@ func (tx *Tx) Query(query Query) (Page, error) {
 
 // Count returns the number of results of query, in one request. It reads no object.
 func (tx *Tx) Count(query Query) (int, error) { return tx.unwrap().Count(txn.Query(query)) }
+
+// Totals summarizes the results of a Query.
+type Totals struct {
+	// Count is the number of results.
+	Count int
+	// NumberCount is that of the results whose summed field is a number. Null and other values add nothing.
+	NumberCount int
+	// Sum is the exact decimal sum of those numbers, which is "0" if there are none. It has any size, so Sum.Int64 fails
+	// if it has a fraction or is out of range, and Sum.Float64 rounds.
+	Sum json.Number
+}
+
+// Sum is Count, and adds up field, which is one of the Fields of the query's index. query must have no Limit.
+func (tx *Tx) Sum(query Query, field string) (Totals, error) {
+	totals, err := tx.unwrap().Sum(txn.Query(query), field)
+	return Totals(totals), err
+}

@@ -2,7 +2,7 @@ package qgraph
 
 import "time"
 
-// WatchOptions selects the objects to watch: Keys and Prefixes, 10,000 together at most, a Traversal or a Query.
+// WatchOptions selects the objects to watch: Keys and Prefixes, 10,000 together at most, a Traversal, a Query, or both of those.
 //
 // A watch with a Traversal, a Query or Counters is a live query. A server evaluates it, and its result may have
 // 10,000 objects of 16 MiB in all.
@@ -14,8 +14,12 @@ type WatchOptions struct {
 	// Traversal selects the objects that Tx.Traverse would return. They come and go as references change.
 	Traversal *Traversal
 	// Query selects the objects that Tx.Query would return, each once. Its range must be of an index or
-	// within one {tag}, and KeysOnly must not be set.
+	// within one {tag}, and KeysOnly must not be set. With a Traversal that has no Roots, its objects are the roots.
 	Query *Query
+	// Count watches only the number of results of Query, in Frame.Totals. It has no Traversal and no Counters.
+	Count bool
+	// Sum, unless it is empty, is Count with the sum of this field, as in Tx.Sum.
+	Sum string
 	// Counters names up to 16 counters to watch on every selected object.
 	Counters []string
 	// Interval is the least time between frames. Zero means 25 ms.
@@ -40,6 +44,8 @@ type Frame struct {
 	MembersChanged bool
 	// Removed are the keys that have left Members, in key order.
 	Removed []string
+	// Totals is nil unless the watch has Count or Sum. With only Count, its other fields are empty.
+	Totals *Totals
 }
 
 // Counter is the value of one counter of an object.

@@ -40,6 +40,8 @@ const (
 	GraphServiceQueryProcedure = "/qgraph.v1.GraphService/Query"
 	// GraphServiceCountProcedure is the fully-qualified name of the GraphService's Count RPC.
 	GraphServiceCountProcedure = "/qgraph.v1.GraphService/Count"
+	// GraphServiceSumProcedure is the fully-qualified name of the GraphService's Sum RPC.
+	GraphServiceSumProcedure = "/qgraph.v1.GraphService/Sum"
 	// GraphServiceTraverseProcedure is the fully-qualified name of the GraphService's Traverse RPC.
 	GraphServiceTraverseProcedure = "/qgraph.v1.GraphService/Traverse"
 	// GraphServiceCommitProcedure is the fully-qualified name of the GraphService's Commit RPC.
@@ -70,6 +72,8 @@ type GraphServiceClient interface {
 	Query(context.Context, *QueryRequest) (*QueryResponse, error)
 	// Count returns the number of results of a query.
 	Count(context.Context, *QueryRequest) (*CountResponse, error)
+	// Sum is Count, and adds up the numbers in one field of the query's index.
+	Sum(context.Context, *SumRequest) (*Totals, error)
 	// Traverse reads objects and what they refer to, in breadth-first order.
 	Traverse(context.Context, *TraverseRequest) (*TraverseResponse, error)
 	// Commit applies operations atomically if every condition holds. Only an error with a Failure
@@ -124,6 +128,12 @@ func NewGraphServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+GraphServiceCountProcedure,
 			connect.WithSchema(graphServiceMethods.ByName("Count")),
+			connect.WithClientOptions(opts...),
+		),
+		sum: connect.NewClient[SumRequest, Totals](
+			httpClient,
+			baseURL+GraphServiceSumProcedure,
+			connect.WithSchema(graphServiceMethods.ByName("Sum")),
 			connect.WithClientOptions(opts...),
 		),
 		traverse: connect.NewClient[TraverseRequest, TraverseResponse](
@@ -183,6 +193,7 @@ type graphServiceClient struct {
 	scan        *connect.Client[ScanRequest, ScanResponse]
 	query       *connect.Client[QueryRequest, QueryResponse]
 	count       *connect.Client[QueryRequest, CountResponse]
+	sum         *connect.Client[SumRequest, Totals]
 	traverse    *connect.Client[TraverseRequest, TraverseResponse]
 	commit      *connect.Client[CommitRequest, CommitResponse]
 	call        *connect.Client[CallRequest, CallResponse]
@@ -223,6 +234,15 @@ func (c *graphServiceClient) Query(ctx context.Context, req *QueryRequest) (*Que
 // Count calls qgraph.v1.GraphService.Count.
 func (c *graphServiceClient) Count(ctx context.Context, req *QueryRequest) (*CountResponse, error) {
 	response, err := c.count.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Sum calls qgraph.v1.GraphService.Sum.
+func (c *graphServiceClient) Sum(ctx context.Context, req *SumRequest) (*Totals, error) {
+	response, err := c.sum.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -307,6 +327,8 @@ type GraphServiceHandler interface {
 	Query(context.Context, *QueryRequest) (*QueryResponse, error)
 	// Count returns the number of results of a query.
 	Count(context.Context, *QueryRequest) (*CountResponse, error)
+	// Sum is Count, and adds up the numbers in one field of the query's index.
+	Sum(context.Context, *SumRequest) (*Totals, error)
 	// Traverse reads objects and what they refer to, in breadth-first order.
 	Traverse(context.Context, *TraverseRequest) (*TraverseResponse, error)
 	// Commit applies operations atomically if every condition holds. Only an error with a Failure
@@ -357,6 +379,12 @@ func NewGraphServiceHandler(svc GraphServiceHandler, opts ...connect.HandlerOpti
 		GraphServiceCountProcedure,
 		svc.Count,
 		connect.WithSchema(graphServiceMethods.ByName("Count")),
+		connect.WithHandlerOptions(opts...),
+	)
+	graphServiceSumHandler := connect.NewUnaryHandlerSimple(
+		GraphServiceSumProcedure,
+		svc.Sum,
+		connect.WithSchema(graphServiceMethods.ByName("Sum")),
 		connect.WithHandlerOptions(opts...),
 	)
 	graphServiceTraverseHandler := connect.NewUnaryHandlerSimple(
@@ -417,6 +445,8 @@ func NewGraphServiceHandler(svc GraphServiceHandler, opts ...connect.HandlerOpti
 			graphServiceQueryHandler.ServeHTTP(w, r)
 		case GraphServiceCountProcedure:
 			graphServiceCountHandler.ServeHTTP(w, r)
+		case GraphServiceSumProcedure:
+			graphServiceSumHandler.ServeHTTP(w, r)
 		case GraphServiceTraverseProcedure:
 			graphServiceTraverseHandler.ServeHTTP(w, r)
 		case GraphServiceCommitProcedure:
@@ -456,6 +486,10 @@ func (UnimplementedGraphServiceHandler) Query(context.Context, *QueryRequest) (*
 
 func (UnimplementedGraphServiceHandler) Count(context.Context, *QueryRequest) (*CountResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qgraph.v1.GraphService.Count is not implemented"))
+}
+
+func (UnimplementedGraphServiceHandler) Sum(context.Context, *SumRequest) (*Totals, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qgraph.v1.GraphService.Sum is not implemented"))
 }
 
 func (UnimplementedGraphServiceHandler) Traverse(context.Context, *TraverseRequest) (*TraverseResponse, error) {

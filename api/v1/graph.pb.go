@@ -847,6 +847,118 @@ func (x *CountResponse) GetCount() uint64 {
 	return 0
 }
 
+type SumRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Query         *QueryRequest          `protobuf:"bytes,1,opt,name=query,proto3" json:"query,omitempty"` // of an index, without a limit
+	Field         string                 `protobuf:"bytes,2,opt,name=field,proto3" json:"field,omitempty"` // as the index declares it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SumRequest) Reset() {
+	*x = SumRequest{}
+	mi := &file_qgraph_v1_graph_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SumRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SumRequest) ProtoMessage() {}
+
+func (x *SumRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_v1_graph_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SumRequest.ProtoReflect.Descriptor instead.
+func (*SumRequest) Descriptor() ([]byte, []int) {
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SumRequest) GetQuery() *QueryRequest {
+	if x != nil {
+		return x.Query
+	}
+	return nil
+}
+
+func (x *SumRequest) GetField() string {
+	if x != nil {
+		return x.Field
+	}
+	return ""
+}
+
+type Totals struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Count         uint64                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	NumberCount   uint64                 `protobuf:"varint,2,opt,name=number_count,json=numberCount,proto3" json:"number_count,omitempty"` // of the results whose field is a number
+	Sum           string                 `protobuf:"bytes,3,opt,name=sum,proto3" json:"sum,omitempty"`                                     // of those numbers: an exact decimal of any size, such as "-12.5"
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Totals) Reset() {
+	*x = Totals{}
+	mi := &file_qgraph_v1_graph_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Totals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Totals) ProtoMessage() {}
+
+func (x *Totals) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_v1_graph_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Totals.ProtoReflect.Descriptor instead.
+func (*Totals) Descriptor() ([]byte, []int) {
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Totals) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Totals) GetNumberCount() uint64 {
+	if x != nil {
+		return x.NumberCount
+	}
+	return 0
+}
+
+func (x *Totals) GetSum() string {
+	if x != nil {
+		return x.Sum
+	}
+	return ""
+}
+
 type TraverseRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Keys          []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
@@ -860,7 +972,7 @@ type TraverseRequest struct {
 
 func (x *TraverseRequest) Reset() {
 	*x = TraverseRequest{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[11]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +984,7 @@ func (x *TraverseRequest) String() string {
 func (*TraverseRequest) ProtoMessage() {}
 
 func (x *TraverseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[11]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +997,7 @@ func (x *TraverseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraverseRequest.ProtoReflect.Descriptor instead.
 func (*TraverseRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{11}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TraverseRequest) GetKeys() []string {
@@ -933,7 +1045,7 @@ type TraverseResponse struct {
 
 func (x *TraverseResponse) Reset() {
 	*x = TraverseResponse{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[12]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1057,7 @@ func (x *TraverseResponse) String() string {
 func (*TraverseResponse) ProtoMessage() {}
 
 func (x *TraverseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[12]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1070,7 @@ func (x *TraverseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraverseResponse.ProtoReflect.Descriptor instead.
 func (*TraverseResponse) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{12}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TraverseResponse) GetObjects() []*Object {
@@ -989,7 +1101,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[13]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1113,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[13]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1126,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{13}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CommitRequest) GetConditions() []*Condition {
@@ -1063,7 +1175,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[14]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1187,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[14]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1200,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{14}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Condition) GetKey() string {
@@ -1194,7 +1306,7 @@ type CounterCondition struct {
 
 func (x *CounterCondition) Reset() {
 	*x = CounterCondition{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[15]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1318,7 @@ func (x *CounterCondition) String() string {
 func (*CounterCondition) ProtoMessage() {}
 
 func (x *CounterCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[15]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1331,7 @@ func (x *CounterCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterCondition.ProtoReflect.Descriptor instead.
 func (*CounterCondition) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{15}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CounterCondition) GetName() string {
@@ -1247,7 +1359,7 @@ type ScanCondition struct {
 
 func (x *ScanCondition) Reset() {
 	*x = ScanCondition{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[16]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1371,7 @@ func (x *ScanCondition) String() string {
 func (*ScanCondition) ProtoMessage() {}
 
 func (x *ScanCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[16]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1384,7 @@ func (x *ScanCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanCondition.ProtoReflect.Descriptor instead.
 func (*ScanCondition) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{16}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ScanCondition) GetRequest() *ScanRequest {
@@ -1297,6 +1409,7 @@ type QueryCondition struct {
 	//
 	//	*QueryCondition_Version
 	//	*QueryCondition_Count
+	//	*QueryCondition_Sum
 	Expected      isQueryCondition_Expected `protobuf_oneof:"expected"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1304,7 +1417,7 @@ type QueryCondition struct {
 
 func (x *QueryCondition) Reset() {
 	*x = QueryCondition{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[17]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1429,7 @@ func (x *QueryCondition) String() string {
 func (*QueryCondition) ProtoMessage() {}
 
 func (x *QueryCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[17]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1442,7 @@ func (x *QueryCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryCondition.ProtoReflect.Descriptor instead.
 func (*QueryCondition) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{17}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *QueryCondition) GetRequest() *QueryRequest {
@@ -1364,6 +1477,15 @@ func (x *QueryCondition) GetCount() uint64 {
 	return 0
 }
 
+func (x *QueryCondition) GetSum() *SumCondition {
+	if x != nil {
+		if x, ok := x.Expected.(*QueryCondition_Sum); ok {
+			return x.Sum
+		}
+	}
+	return nil
+}
+
 type isQueryCondition_Expected interface {
 	isQueryCondition_Expected()
 }
@@ -1376,9 +1498,67 @@ type QueryCondition_Count struct {
 	Count uint64 `protobuf:"varint,3,opt,name=count,proto3,oneof"`
 }
 
+type QueryCondition_Sum struct {
+	Sum *SumCondition `protobuf:"bytes,4,opt,name=sum,proto3,oneof"`
+}
+
 func (*QueryCondition_Version) isQueryCondition_Expected() {}
 
 func (*QueryCondition_Count) isQueryCondition_Expected() {}
+
+func (*QueryCondition_Sum) isQueryCondition_Expected() {}
+
+type SumCondition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Field         string                 `protobuf:"bytes,1,opt,name=field,proto3" json:"field,omitempty"`
+	Totals        *Totals                `protobuf:"bytes,2,opt,name=totals,proto3" json:"totals,omitempty"` // as Sum has returned them
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SumCondition) Reset() {
+	*x = SumCondition{}
+	mi := &file_qgraph_v1_graph_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SumCondition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SumCondition) ProtoMessage() {}
+
+func (x *SumCondition) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_v1_graph_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SumCondition.ProtoReflect.Descriptor instead.
+func (*SumCondition) Descriptor() ([]byte, []int) {
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *SumCondition) GetField() string {
+	if x != nil {
+		return x.Field
+	}
+	return ""
+}
+
+func (x *SumCondition) GetTotals() *Totals {
+	if x != nil {
+		return x.Totals
+	}
+	return nil
+}
 
 type Operation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1398,7 +1578,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[18]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1590,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[18]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1603,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{18}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Operation) GetKind() isOperation_Kind {
@@ -1558,7 +1738,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[19]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1750,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[19]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1763,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{19}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Put) GetKey() string {
@@ -1657,7 +1837,7 @@ type Patch struct {
 
 func (x *Patch) Reset() {
 	*x = Patch{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[20]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1849,7 @@ func (x *Patch) String() string {
 func (*Patch) ProtoMessage() {}
 
 func (x *Patch) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[20]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1862,7 @@ func (x *Patch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Patch.ProtoReflect.Descriptor instead.
 func (*Patch) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{20}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Patch) GetKey() string {
@@ -1742,7 +1922,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[21]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +1934,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[21]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +1947,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{21}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Delete) GetKey() string {
@@ -1791,7 +1971,7 @@ type Add struct {
 
 func (x *Add) Reset() {
 	*x = Add{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[22]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +1983,7 @@ func (x *Add) String() string {
 func (*Add) ProtoMessage() {}
 
 func (x *Add) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[22]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +1996,7 @@ func (x *Add) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Add.ProtoReflect.Descriptor instead.
 func (*Add) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{22}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Add) GetKey() string {
@@ -1864,7 +2044,7 @@ type RefEdit struct {
 
 func (x *RefEdit) Reset() {
 	*x = RefEdit{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[23]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +2056,7 @@ func (x *RefEdit) String() string {
 func (*RefEdit) ProtoMessage() {}
 
 func (x *RefEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[23]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +2069,7 @@ func (x *RefEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefEdit.ProtoReflect.Descriptor instead.
 func (*RefEdit) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{23}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RefEdit) GetKey() string {
@@ -1917,7 +2097,7 @@ type SetGroup struct {
 
 func (x *SetGroup) Reset() {
 	*x = SetGroup{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[24]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2109,7 @@ func (x *SetGroup) String() string {
 func (*SetGroup) ProtoMessage() {}
 
 func (x *SetGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[24]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2122,7 @@ func (x *SetGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetGroup.ProtoReflect.Descriptor instead.
 func (*SetGroup) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{24}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetGroup) GetKey() string {
@@ -1969,7 +2149,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[25]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1981,7 +2161,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[25]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,7 +2174,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{25}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CommitResponse) GetDuplicate() bool {
@@ -2021,7 +2201,7 @@ type CallRequest struct {
 
 func (x *CallRequest) Reset() {
 	*x = CallRequest{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[26]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2033,7 +2213,7 @@ func (x *CallRequest) String() string {
 func (*CallRequest) ProtoMessage() {}
 
 func (x *CallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[26]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +2226,7 @@ func (x *CallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallRequest.ProtoReflect.Descriptor instead.
 func (*CallRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{26}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CallRequest) GetName() string {
@@ -2135,7 +2315,7 @@ type CallResponse struct {
 
 func (x *CallResponse) Reset() {
 	*x = CallResponse{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[27]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2147,7 +2327,7 @@ func (x *CallResponse) String() string {
 func (*CallResponse) ProtoMessage() {}
 
 func (x *CallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[27]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2160,7 +2340,7 @@ func (x *CallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallResponse.ProtoReflect.Descriptor instead.
 func (*CallResponse) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{27}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CallResponse) GetContent() isCallResponse_Content {
@@ -2224,7 +2404,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[28]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2416,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[28]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2429,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{28}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ResolveRequest) GetSubject() isResolveRequest_Subject {
@@ -2310,7 +2490,7 @@ type ResolveResponse struct {
 
 func (x *ResolveResponse) Reset() {
 	*x = ResolveResponse{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[29]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2322,7 +2502,7 @@ func (x *ResolveResponse) String() string {
 func (*ResolveResponse) ProtoMessage() {}
 
 func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[29]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2335,7 +2515,7 @@ func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveResponse.ProtoReflect.Descriptor instead.
 func (*ResolveResponse) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{29}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ResolveResponse) GetCommitted() bool {
@@ -2397,14 +2577,17 @@ type WatchRequest struct {
 	Traversal *WatchTraversal `protobuf:"bytes,5,opt,name=traversal,proto3" json:"traversal,omitempty"` // instead of keys and prefixes
 	Counters  []string        `protobuf:"bytes,6,rep,name=counters,proto3" json:"counters,omitempty"`   // the counters to watch on every selected object
 	// Instead of keys and prefixes: a range of an index or within one {tag}. A limit of 0 is as in WatchTraversal.
+	// With a traversal that has no keys, its objects are the roots.
 	Query         *QueryRequest `protobuf:"bytes,7,opt,name=query,proto3" json:"query,omitempty"`
+	Count         bool          `protobuf:"varint,8,opt,name=count,proto3" json:"count,omitempty"` // watch only the totals of query
+	Sum           string        `protobuf:"bytes,9,opt,name=sum,proto3" json:"sum,omitempty"`      // the same, with the sum of this field of its index
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[30]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2416,7 +2599,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[30]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2429,7 +2612,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{30}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WatchRequest) GetKeys() []string {
@@ -2481,6 +2664,20 @@ func (x *WatchRequest) GetQuery() *QueryRequest {
 	return nil
 }
 
+func (x *WatchRequest) GetCount() bool {
+	if x != nil {
+		return x.Count
+	}
+	return false
+}
+
+func (x *WatchRequest) GetSum() string {
+	if x != nil {
+		return x.Sum
+	}
+	return ""
+}
+
 // WatchTraversal selects the objects that Traverse would return.
 type WatchTraversal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2494,7 +2691,7 @@ type WatchTraversal struct {
 
 func (x *WatchTraversal) Reset() {
 	*x = WatchTraversal{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[31]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2506,7 +2703,7 @@ func (x *WatchTraversal) String() string {
 func (*WatchTraversal) ProtoMessage() {}
 
 func (x *WatchTraversal) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[31]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2519,7 +2716,7 @@ func (x *WatchTraversal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTraversal.ProtoReflect.Descriptor instead.
 func (*WatchTraversal) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{31}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WatchTraversal) GetKeys() []string {
@@ -2560,13 +2757,14 @@ type WatchResponse struct {
 	MembersChanged bool       `protobuf:"varint,4,opt,name=members_changed,json=membersChanged,proto3" json:"members_changed,omitempty"`
 	Members        []string   `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"` // with members_changed: the keys of the whole result, in its order
 	Removed        []string   `protobuf:"bytes,6,rep,name=removed,proto3" json:"removed,omitempty"` // the keys that have left the result
+	Totals         *Totals    `protobuf:"bytes,7,opt,name=totals,proto3" json:"totals,omitempty"`   // for count and sum
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[32]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2776,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[32]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2789,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{32}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WatchResponse) GetObjects() []*Object {
@@ -2636,6 +2834,13 @@ func (x *WatchResponse) GetRemoved() []string {
 	return nil
 }
 
+func (x *WatchResponse) GetTotals() *Totals {
+	if x != nil {
+		return x.Totals
+	}
+	return nil
+}
+
 type CreateIndexRequest struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Name               string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2655,7 +2860,7 @@ type CreateIndexRequest struct {
 
 func (x *CreateIndexRequest) Reset() {
 	*x = CreateIndexRequest{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[33]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2667,7 +2872,7 @@ func (x *CreateIndexRequest) String() string {
 func (*CreateIndexRequest) ProtoMessage() {}
 
 func (x *CreateIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[33]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2680,7 +2885,7 @@ func (x *CreateIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateIndexRequest.ProtoReflect.Descriptor instead.
 func (*CreateIndexRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{33}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CreateIndexRequest) GetName() string {
@@ -2763,7 +2968,7 @@ type CreateIndexResponse struct {
 
 func (x *CreateIndexResponse) Reset() {
 	*x = CreateIndexResponse{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[34]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2775,7 +2980,7 @@ func (x *CreateIndexResponse) String() string {
 func (*CreateIndexResponse) ProtoMessage() {}
 
 func (x *CreateIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[34]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2788,7 +2993,7 @@ func (x *CreateIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateIndexResponse.ProtoReflect.Descriptor instead.
 func (*CreateIndexResponse) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{34}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CreateIndexResponse) GetIndex() *Index {
@@ -2813,7 +3018,7 @@ type ListIndexesRequest struct {
 
 func (x *ListIndexesRequest) Reset() {
 	*x = ListIndexesRequest{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[35]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2825,7 +3030,7 @@ func (x *ListIndexesRequest) String() string {
 func (*ListIndexesRequest) ProtoMessage() {}
 
 func (x *ListIndexesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[35]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2838,7 +3043,7 @@ func (x *ListIndexesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIndexesRequest.ProtoReflect.Descriptor instead.
 func (*ListIndexesRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{35}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{38}
 }
 
 type ListIndexesResponse struct {
@@ -2851,7 +3056,7 @@ type ListIndexesResponse struct {
 
 func (x *ListIndexesResponse) Reset() {
 	*x = ListIndexesResponse{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[36]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2863,7 +3068,7 @@ func (x *ListIndexesResponse) String() string {
 func (*ListIndexesResponse) ProtoMessage() {}
 
 func (x *ListIndexesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[36]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2876,7 +3081,7 @@ func (x *ListIndexesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIndexesResponse.ProtoReflect.Descriptor instead.
 func (*ListIndexesResponse) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{36}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListIndexesResponse) GetIndexes() []*Index {
@@ -2904,7 +3109,7 @@ type DropIndexRequest struct {
 
 func (x *DropIndexRequest) Reset() {
 	*x = DropIndexRequest{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[37]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2916,7 +3121,7 @@ func (x *DropIndexRequest) String() string {
 func (*DropIndexRequest) ProtoMessage() {}
 
 func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[37]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2929,7 +3134,7 @@ func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexRequest.ProtoReflect.Descriptor instead.
 func (*DropIndexRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{37}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DropIndexRequest) GetName() string {
@@ -2955,7 +3160,7 @@ type DropIndexResponse struct {
 
 func (x *DropIndexResponse) Reset() {
 	*x = DropIndexResponse{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[38]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2967,7 +3172,7 @@ func (x *DropIndexResponse) String() string {
 func (*DropIndexResponse) ProtoMessage() {}
 
 func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[38]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2980,7 +3185,7 @@ func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexResponse.ProtoReflect.Descriptor instead.
 func (*DropIndexResponse) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{38}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DropIndexResponse) GetVersion() string {
@@ -3013,7 +3218,7 @@ type Index struct {
 
 func (x *Index) Reset() {
 	*x = Index{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[39]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3025,7 +3230,7 @@ func (x *Index) String() string {
 func (*Index) ProtoMessage() {}
 
 func (x *Index) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[39]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3038,7 +3243,7 @@ func (x *Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index.ProtoReflect.Descriptor instead.
 func (*Index) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{39}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Index) GetName() string {
@@ -3151,7 +3356,7 @@ type UniqueViolation struct {
 
 func (x *UniqueViolation) Reset() {
 	*x = UniqueViolation{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[40]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3163,7 +3368,7 @@ func (x *UniqueViolation) String() string {
 func (*UniqueViolation) ProtoMessage() {}
 
 func (x *UniqueViolation) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[40]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3176,7 +3381,7 @@ func (x *UniqueViolation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UniqueViolation.ProtoReflect.Descriptor instead.
 func (*UniqueViolation) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{40}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *UniqueViolation) GetIndex() string {
@@ -3216,7 +3421,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[41]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3228,7 +3433,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[41]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3241,7 +3446,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{41}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Failure) GetOutcome() Outcome {
@@ -3363,7 +3568,15 @@ const file_qgraph_v1_graph_proto_rawDesc = "" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\tR\aversion\"%\n" +
 	"\rCountResponse\x12\x14\n" +
-	"\x05count\x18\x01 \x01(\x04R\x05count\"\x98\x01\n" +
+	"\x05count\x18\x01 \x01(\x04R\x05count\"Q\n" +
+	"\n" +
+	"SumRequest\x12-\n" +
+	"\x05query\x18\x01 \x01(\v2\x17.qgraph.v1.QueryRequestR\x05query\x12\x14\n" +
+	"\x05field\x18\x02 \x01(\tR\x05field\"S\n" +
+	"\x06Totals\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\x04R\x05count\x12!\n" +
+	"\fnumber_count\x18\x02 \x01(\x04R\vnumberCount\x12\x10\n" +
+	"\x03sum\x18\x03 \x01(\tR\x03sum\"\x98\x01\n" +
 	"\x0fTraverseRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x16\n" +
 	"\x06labels\x18\x02 \x03(\tR\x06labels\x12\x19\n" +
@@ -3400,13 +3613,17 @@ const file_qgraph_v1_graph_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value\"[\n" +
 	"\rScanCondition\x120\n" +
 	"\arequest\x18\x01 \x01(\v2\x16.qgraph.v1.ScanRequestR\arequest\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\tR\aversion\"\x83\x01\n" +
+	"\aversion\x18\x02 \x01(\tR\aversion\"\xb0\x01\n" +
 	"\x0eQueryCondition\x121\n" +
 	"\arequest\x18\x01 \x01(\v2\x17.qgraph.v1.QueryRequestR\arequest\x12\x1a\n" +
 	"\aversion\x18\x02 \x01(\tH\x00R\aversion\x12\x16\n" +
-	"\x05count\x18\x03 \x01(\x04H\x00R\x05countB\n" +
+	"\x05count\x18\x03 \x01(\x04H\x00R\x05count\x12+\n" +
+	"\x03sum\x18\x04 \x01(\v2\x17.qgraph.v1.SumConditionH\x00R\x03sumB\n" +
 	"\n" +
-	"\bexpected\"\xca\x02\n" +
+	"\bexpected\"O\n" +
+	"\fSumCondition\x12\x14\n" +
+	"\x05field\x18\x01 \x01(\tR\x05field\x12)\n" +
+	"\x06totals\x18\x02 \x01(\v2\x11.qgraph.v1.TotalsR\x06totals\"\xca\x02\n" +
 	"\tOperation\x12\"\n" +
 	"\x03put\x18\x01 \x01(\v2\x0e.qgraph.v1.PutH\x00R\x03put\x12+\n" +
 	"\x06delete\x18\x02 \x01(\v2\x11.qgraph.v1.DeleteH\x00R\x06delete\x12\"\n" +
@@ -3472,7 +3689,7 @@ const file_qgraph_v1_graph_proto_rawDesc = "" +
 	"\tcommitted\x18\x01 \x01(\bR\tcommitted\x12\x18\n" +
 	"\x06result\x18\x02 \x01(\tH\x00R\x06result\x12#\n" +
 	"\fresult_bytes\x18\x03 \x01(\fH\x00R\vresultBytesB\t\n" +
-	"\acontent\"\xf9\x01\n" +
+	"\acontent\"\xa1\x02\n" +
 	"\fWatchRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x1a\n" +
 	"\bprefixes\x18\x02 \x03(\tR\bprefixes\x12\x1f\n" +
@@ -3481,20 +3698,23 @@ const file_qgraph_v1_graph_proto_rawDesc = "" +
 	"\x05token\x18\x04 \x01(\tR\x05token\x127\n" +
 	"\ttraversal\x18\x05 \x01(\v2\x19.qgraph.v1.WatchTraversalR\ttraversal\x12\x1a\n" +
 	"\bcounters\x18\x06 \x03(\tR\bcounters\x12-\n" +
-	"\x05query\x18\a \x01(\v2\x17.qgraph.v1.QueryRequestR\x05query\"w\n" +
+	"\x05query\x18\a \x01(\v2\x17.qgraph.v1.QueryRequestR\x05query\x12\x14\n" +
+	"\x05count\x18\b \x01(\bR\x05count\x12\x10\n" +
+	"\x03sum\x18\t \x01(\tR\x03sum\"w\n" +
 	"\x0eWatchTraversal\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x16\n" +
 	"\x06labels\x18\x02 \x03(\tR\x06labels\x12\x19\n" +
 	"\x05depth\x18\x03 \x01(\rH\x00R\x05depth\x88\x01\x01\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limitB\b\n" +
-	"\x06_depth\"\xe3\x01\n" +
+	"\x06_depth\"\x8e\x02\n" +
 	"\rWatchResponse\x12+\n" +
 	"\aobjects\x18\x01 \x03(\v2\x11.qgraph.v1.ObjectR\aobjects\x12\x18\n" +
 	"\ainitial\x18\x02 \x01(\bR\ainitial\x12.\n" +
 	"\bcounters\x18\x03 \x03(\v2\x12.qgraph.v1.CounterR\bcounters\x12'\n" +
 	"\x0fmembers_changed\x18\x04 \x01(\bR\x0emembersChanged\x12\x18\n" +
 	"\amembers\x18\x05 \x03(\tR\amembers\x12\x18\n" +
-	"\aremoved\x18\x06 \x03(\tR\aremoved\"\xdd\x02\n" +
+	"\aremoved\x18\x06 \x03(\tR\aremoved\x12)\n" +
+	"\x06totals\x18\a \x01(\v2\x11.qgraph.v1.TotalsR\x06totals\"\xdd\x02\n" +
 	"\x12CreateIndexRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x16\n" +
@@ -3557,12 +3777,13 @@ const file_qgraph_v1_graph_proto_rawDesc = "" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15OUTCOME_NOT_COMMITTED\x10\x01\x12\x13\n" +
-	"\x0fOUTCOME_PENDING\x10\x022\x96\x06\n" +
+	"\x0fOUTCOME_PENDING\x10\x022\xc7\x06\n" +
 	"\fGraphService\x124\n" +
 	"\x03Get\x12\x15.qgraph.v1.GetRequest\x1a\x16.qgraph.v1.GetResponse\x127\n" +
 	"\x04Scan\x12\x16.qgraph.v1.ScanRequest\x1a\x17.qgraph.v1.ScanResponse\x12:\n" +
 	"\x05Query\x12\x17.qgraph.v1.QueryRequest\x1a\x18.qgraph.v1.QueryResponse\x12:\n" +
-	"\x05Count\x12\x17.qgraph.v1.QueryRequest\x1a\x18.qgraph.v1.CountResponse\x12C\n" +
+	"\x05Count\x12\x17.qgraph.v1.QueryRequest\x1a\x18.qgraph.v1.CountResponse\x12/\n" +
+	"\x03Sum\x12\x15.qgraph.v1.SumRequest\x1a\x11.qgraph.v1.Totals\x12C\n" +
 	"\bTraverse\x12\x1a.qgraph.v1.TraverseRequest\x1a\x1b.qgraph.v1.TraverseResponse\x12=\n" +
 	"\x06Commit\x12\x18.qgraph.v1.CommitRequest\x1a\x19.qgraph.v1.CommitResponse\x127\n" +
 	"\x04Call\x12\x16.qgraph.v1.CallRequest\x1a\x17.qgraph.v1.CallResponse\x12@\n" +
@@ -3585,7 +3806,7 @@ func file_qgraph_v1_graph_proto_rawDescGZIP() []byte {
 }
 
 var file_qgraph_v1_graph_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_qgraph_v1_graph_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_qgraph_v1_graph_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_qgraph_v1_graph_proto_goTypes = []any{
 	(Outcome)(0),                // 0: qgraph.v1.Outcome
 	(*Object)(nil),              // 1: qgraph.v1.Object
@@ -3599,39 +3820,42 @@ var file_qgraph_v1_graph_proto_goTypes = []any{
 	(*QueryRequest)(nil),        // 9: qgraph.v1.QueryRequest
 	(*QueryResponse)(nil),       // 10: qgraph.v1.QueryResponse
 	(*CountResponse)(nil),       // 11: qgraph.v1.CountResponse
-	(*TraverseRequest)(nil),     // 12: qgraph.v1.TraverseRequest
-	(*TraverseResponse)(nil),    // 13: qgraph.v1.TraverseResponse
-	(*CommitRequest)(nil),       // 14: qgraph.v1.CommitRequest
-	(*Condition)(nil),           // 15: qgraph.v1.Condition
-	(*CounterCondition)(nil),    // 16: qgraph.v1.CounterCondition
-	(*ScanCondition)(nil),       // 17: qgraph.v1.ScanCondition
-	(*QueryCondition)(nil),      // 18: qgraph.v1.QueryCondition
-	(*Operation)(nil),           // 19: qgraph.v1.Operation
-	(*Put)(nil),                 // 20: qgraph.v1.Put
-	(*Patch)(nil),               // 21: qgraph.v1.Patch
-	(*Delete)(nil),              // 22: qgraph.v1.Delete
-	(*Add)(nil),                 // 23: qgraph.v1.Add
-	(*RefEdit)(nil),             // 24: qgraph.v1.RefEdit
-	(*SetGroup)(nil),            // 25: qgraph.v1.SetGroup
-	(*CommitResponse)(nil),      // 26: qgraph.v1.CommitResponse
-	(*CallRequest)(nil),         // 27: qgraph.v1.CallRequest
-	(*CallResponse)(nil),        // 28: qgraph.v1.CallResponse
-	(*ResolveRequest)(nil),      // 29: qgraph.v1.ResolveRequest
-	(*ResolveResponse)(nil),     // 30: qgraph.v1.ResolveResponse
-	(*WatchRequest)(nil),        // 31: qgraph.v1.WatchRequest
-	(*WatchTraversal)(nil),      // 32: qgraph.v1.WatchTraversal
-	(*WatchResponse)(nil),       // 33: qgraph.v1.WatchResponse
-	(*CreateIndexRequest)(nil),  // 34: qgraph.v1.CreateIndexRequest
-	(*CreateIndexResponse)(nil), // 35: qgraph.v1.CreateIndexResponse
-	(*ListIndexesRequest)(nil),  // 36: qgraph.v1.ListIndexesRequest
-	(*ListIndexesResponse)(nil), // 37: qgraph.v1.ListIndexesResponse
-	(*DropIndexRequest)(nil),    // 38: qgraph.v1.DropIndexRequest
-	(*DropIndexResponse)(nil),   // 39: qgraph.v1.DropIndexResponse
-	(*Index)(nil),               // 40: qgraph.v1.Index
-	(*UniqueViolation)(nil),     // 41: qgraph.v1.UniqueViolation
-	(*Failure)(nil),             // 42: qgraph.v1.Failure
-	(*structpb.Value)(nil),      // 43: google.protobuf.Value
-	(*structpb.ListValue)(nil),  // 44: google.protobuf.ListValue
+	(*SumRequest)(nil),          // 12: qgraph.v1.SumRequest
+	(*Totals)(nil),              // 13: qgraph.v1.Totals
+	(*TraverseRequest)(nil),     // 14: qgraph.v1.TraverseRequest
+	(*TraverseResponse)(nil),    // 15: qgraph.v1.TraverseResponse
+	(*CommitRequest)(nil),       // 16: qgraph.v1.CommitRequest
+	(*Condition)(nil),           // 17: qgraph.v1.Condition
+	(*CounterCondition)(nil),    // 18: qgraph.v1.CounterCondition
+	(*ScanCondition)(nil),       // 19: qgraph.v1.ScanCondition
+	(*QueryCondition)(nil),      // 20: qgraph.v1.QueryCondition
+	(*SumCondition)(nil),        // 21: qgraph.v1.SumCondition
+	(*Operation)(nil),           // 22: qgraph.v1.Operation
+	(*Put)(nil),                 // 23: qgraph.v1.Put
+	(*Patch)(nil),               // 24: qgraph.v1.Patch
+	(*Delete)(nil),              // 25: qgraph.v1.Delete
+	(*Add)(nil),                 // 26: qgraph.v1.Add
+	(*RefEdit)(nil),             // 27: qgraph.v1.RefEdit
+	(*SetGroup)(nil),            // 28: qgraph.v1.SetGroup
+	(*CommitResponse)(nil),      // 29: qgraph.v1.CommitResponse
+	(*CallRequest)(nil),         // 30: qgraph.v1.CallRequest
+	(*CallResponse)(nil),        // 31: qgraph.v1.CallResponse
+	(*ResolveRequest)(nil),      // 32: qgraph.v1.ResolveRequest
+	(*ResolveResponse)(nil),     // 33: qgraph.v1.ResolveResponse
+	(*WatchRequest)(nil),        // 34: qgraph.v1.WatchRequest
+	(*WatchTraversal)(nil),      // 35: qgraph.v1.WatchTraversal
+	(*WatchResponse)(nil),       // 36: qgraph.v1.WatchResponse
+	(*CreateIndexRequest)(nil),  // 37: qgraph.v1.CreateIndexRequest
+	(*CreateIndexResponse)(nil), // 38: qgraph.v1.CreateIndexResponse
+	(*ListIndexesRequest)(nil),  // 39: qgraph.v1.ListIndexesRequest
+	(*ListIndexesResponse)(nil), // 40: qgraph.v1.ListIndexesResponse
+	(*DropIndexRequest)(nil),    // 41: qgraph.v1.DropIndexRequest
+	(*DropIndexResponse)(nil),   // 42: qgraph.v1.DropIndexResponse
+	(*Index)(nil),               // 43: qgraph.v1.Index
+	(*UniqueViolation)(nil),     // 44: qgraph.v1.UniqueViolation
+	(*Failure)(nil),             // 45: qgraph.v1.Failure
+	(*structpb.Value)(nil),      // 46: google.protobuf.Value
+	(*structpb.ListValue)(nil),  // 47: google.protobuf.ListValue
 }
 var file_qgraph_v1_graph_proto_depIdxs = []int32{
 	2,  // 0: qgraph.v1.Object.refs:type_name -> qgraph.v1.Ref
@@ -3639,66 +3863,72 @@ var file_qgraph_v1_graph_proto_depIdxs = []int32{
 	1,  // 2: qgraph.v1.GetResponse.objects:type_name -> qgraph.v1.Object
 	4,  // 3: qgraph.v1.GetResponse.counters:type_name -> qgraph.v1.Counter
 	1,  // 4: qgraph.v1.ScanResponse.objects:type_name -> qgraph.v1.Object
-	43, // 5: qgraph.v1.QueryRequest.equal:type_name -> google.protobuf.Value
-	43, // 6: qgraph.v1.QueryRequest.start:type_name -> google.protobuf.Value
-	43, // 7: qgraph.v1.QueryRequest.end:type_name -> google.protobuf.Value
+	46, // 5: qgraph.v1.QueryRequest.equal:type_name -> google.protobuf.Value
+	46, // 6: qgraph.v1.QueryRequest.start:type_name -> google.protobuf.Value
+	46, // 7: qgraph.v1.QueryRequest.end:type_name -> google.protobuf.Value
 	1,  // 8: qgraph.v1.QueryResponse.objects:type_name -> qgraph.v1.Object
-	1,  // 9: qgraph.v1.TraverseResponse.objects:type_name -> qgraph.v1.Object
-	15, // 10: qgraph.v1.CommitRequest.conditions:type_name -> qgraph.v1.Condition
-	19, // 11: qgraph.v1.CommitRequest.operations:type_name -> qgraph.v1.Operation
-	16, // 12: qgraph.v1.Condition.counter:type_name -> qgraph.v1.CounterCondition
-	17, // 13: qgraph.v1.Condition.scan:type_name -> qgraph.v1.ScanCondition
-	18, // 14: qgraph.v1.Condition.query:type_name -> qgraph.v1.QueryCondition
-	7,  // 15: qgraph.v1.ScanCondition.request:type_name -> qgraph.v1.ScanRequest
-	9,  // 16: qgraph.v1.QueryCondition.request:type_name -> qgraph.v1.QueryRequest
-	20, // 17: qgraph.v1.Operation.put:type_name -> qgraph.v1.Put
-	22, // 18: qgraph.v1.Operation.delete:type_name -> qgraph.v1.Delete
-	23, // 19: qgraph.v1.Operation.add:type_name -> qgraph.v1.Add
-	24, // 20: qgraph.v1.Operation.add_ref:type_name -> qgraph.v1.RefEdit
-	24, // 21: qgraph.v1.Operation.remove_ref:type_name -> qgraph.v1.RefEdit
-	25, // 22: qgraph.v1.Operation.set_group:type_name -> qgraph.v1.SetGroup
-	21, // 23: qgraph.v1.Operation.patch:type_name -> qgraph.v1.Patch
-	2,  // 24: qgraph.v1.Put.refs:type_name -> qgraph.v1.Ref
-	44, // 25: qgraph.v1.Patch.operations:type_name -> google.protobuf.ListValue
-	2,  // 26: qgraph.v1.RefEdit.ref:type_name -> qgraph.v1.Ref
-	32, // 27: qgraph.v1.WatchRequest.traversal:type_name -> qgraph.v1.WatchTraversal
-	9,  // 28: qgraph.v1.WatchRequest.query:type_name -> qgraph.v1.QueryRequest
-	1,  // 29: qgraph.v1.WatchResponse.objects:type_name -> qgraph.v1.Object
-	4,  // 30: qgraph.v1.WatchResponse.counters:type_name -> qgraph.v1.Counter
-	40, // 31: qgraph.v1.CreateIndexResponse.index:type_name -> qgraph.v1.Index
-	40, // 32: qgraph.v1.ListIndexesResponse.indexes:type_name -> qgraph.v1.Index
-	0,  // 33: qgraph.v1.Failure.outcome:type_name -> qgraph.v1.Outcome
-	1,  // 34: qgraph.v1.Failure.objects:type_name -> qgraph.v1.Object
-	41, // 35: qgraph.v1.Failure.unique_violation:type_name -> qgraph.v1.UniqueViolation
-	5,  // 36: qgraph.v1.GraphService.Get:input_type -> qgraph.v1.GetRequest
-	7,  // 37: qgraph.v1.GraphService.Scan:input_type -> qgraph.v1.ScanRequest
-	9,  // 38: qgraph.v1.GraphService.Query:input_type -> qgraph.v1.QueryRequest
-	9,  // 39: qgraph.v1.GraphService.Count:input_type -> qgraph.v1.QueryRequest
-	12, // 40: qgraph.v1.GraphService.Traverse:input_type -> qgraph.v1.TraverseRequest
-	14, // 41: qgraph.v1.GraphService.Commit:input_type -> qgraph.v1.CommitRequest
-	27, // 42: qgraph.v1.GraphService.Call:input_type -> qgraph.v1.CallRequest
-	29, // 43: qgraph.v1.GraphService.Resolve:input_type -> qgraph.v1.ResolveRequest
-	31, // 44: qgraph.v1.GraphService.Watch:input_type -> qgraph.v1.WatchRequest
-	34, // 45: qgraph.v1.GraphService.CreateIndex:input_type -> qgraph.v1.CreateIndexRequest
-	36, // 46: qgraph.v1.GraphService.ListIndexes:input_type -> qgraph.v1.ListIndexesRequest
-	38, // 47: qgraph.v1.GraphService.DropIndex:input_type -> qgraph.v1.DropIndexRequest
-	6,  // 48: qgraph.v1.GraphService.Get:output_type -> qgraph.v1.GetResponse
-	8,  // 49: qgraph.v1.GraphService.Scan:output_type -> qgraph.v1.ScanResponse
-	10, // 50: qgraph.v1.GraphService.Query:output_type -> qgraph.v1.QueryResponse
-	11, // 51: qgraph.v1.GraphService.Count:output_type -> qgraph.v1.CountResponse
-	13, // 52: qgraph.v1.GraphService.Traverse:output_type -> qgraph.v1.TraverseResponse
-	26, // 53: qgraph.v1.GraphService.Commit:output_type -> qgraph.v1.CommitResponse
-	28, // 54: qgraph.v1.GraphService.Call:output_type -> qgraph.v1.CallResponse
-	30, // 55: qgraph.v1.GraphService.Resolve:output_type -> qgraph.v1.ResolveResponse
-	33, // 56: qgraph.v1.GraphService.Watch:output_type -> qgraph.v1.WatchResponse
-	35, // 57: qgraph.v1.GraphService.CreateIndex:output_type -> qgraph.v1.CreateIndexResponse
-	37, // 58: qgraph.v1.GraphService.ListIndexes:output_type -> qgraph.v1.ListIndexesResponse
-	39, // 59: qgraph.v1.GraphService.DropIndex:output_type -> qgraph.v1.DropIndexResponse
-	48, // [48:60] is the sub-list for method output_type
-	36, // [36:48] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	9,  // 9: qgraph.v1.SumRequest.query:type_name -> qgraph.v1.QueryRequest
+	1,  // 10: qgraph.v1.TraverseResponse.objects:type_name -> qgraph.v1.Object
+	17, // 11: qgraph.v1.CommitRequest.conditions:type_name -> qgraph.v1.Condition
+	22, // 12: qgraph.v1.CommitRequest.operations:type_name -> qgraph.v1.Operation
+	18, // 13: qgraph.v1.Condition.counter:type_name -> qgraph.v1.CounterCondition
+	19, // 14: qgraph.v1.Condition.scan:type_name -> qgraph.v1.ScanCondition
+	20, // 15: qgraph.v1.Condition.query:type_name -> qgraph.v1.QueryCondition
+	7,  // 16: qgraph.v1.ScanCondition.request:type_name -> qgraph.v1.ScanRequest
+	9,  // 17: qgraph.v1.QueryCondition.request:type_name -> qgraph.v1.QueryRequest
+	21, // 18: qgraph.v1.QueryCondition.sum:type_name -> qgraph.v1.SumCondition
+	13, // 19: qgraph.v1.SumCondition.totals:type_name -> qgraph.v1.Totals
+	23, // 20: qgraph.v1.Operation.put:type_name -> qgraph.v1.Put
+	25, // 21: qgraph.v1.Operation.delete:type_name -> qgraph.v1.Delete
+	26, // 22: qgraph.v1.Operation.add:type_name -> qgraph.v1.Add
+	27, // 23: qgraph.v1.Operation.add_ref:type_name -> qgraph.v1.RefEdit
+	27, // 24: qgraph.v1.Operation.remove_ref:type_name -> qgraph.v1.RefEdit
+	28, // 25: qgraph.v1.Operation.set_group:type_name -> qgraph.v1.SetGroup
+	24, // 26: qgraph.v1.Operation.patch:type_name -> qgraph.v1.Patch
+	2,  // 27: qgraph.v1.Put.refs:type_name -> qgraph.v1.Ref
+	47, // 28: qgraph.v1.Patch.operations:type_name -> google.protobuf.ListValue
+	2,  // 29: qgraph.v1.RefEdit.ref:type_name -> qgraph.v1.Ref
+	35, // 30: qgraph.v1.WatchRequest.traversal:type_name -> qgraph.v1.WatchTraversal
+	9,  // 31: qgraph.v1.WatchRequest.query:type_name -> qgraph.v1.QueryRequest
+	1,  // 32: qgraph.v1.WatchResponse.objects:type_name -> qgraph.v1.Object
+	4,  // 33: qgraph.v1.WatchResponse.counters:type_name -> qgraph.v1.Counter
+	13, // 34: qgraph.v1.WatchResponse.totals:type_name -> qgraph.v1.Totals
+	43, // 35: qgraph.v1.CreateIndexResponse.index:type_name -> qgraph.v1.Index
+	43, // 36: qgraph.v1.ListIndexesResponse.indexes:type_name -> qgraph.v1.Index
+	0,  // 37: qgraph.v1.Failure.outcome:type_name -> qgraph.v1.Outcome
+	1,  // 38: qgraph.v1.Failure.objects:type_name -> qgraph.v1.Object
+	44, // 39: qgraph.v1.Failure.unique_violation:type_name -> qgraph.v1.UniqueViolation
+	5,  // 40: qgraph.v1.GraphService.Get:input_type -> qgraph.v1.GetRequest
+	7,  // 41: qgraph.v1.GraphService.Scan:input_type -> qgraph.v1.ScanRequest
+	9,  // 42: qgraph.v1.GraphService.Query:input_type -> qgraph.v1.QueryRequest
+	9,  // 43: qgraph.v1.GraphService.Count:input_type -> qgraph.v1.QueryRequest
+	12, // 44: qgraph.v1.GraphService.Sum:input_type -> qgraph.v1.SumRequest
+	14, // 45: qgraph.v1.GraphService.Traverse:input_type -> qgraph.v1.TraverseRequest
+	16, // 46: qgraph.v1.GraphService.Commit:input_type -> qgraph.v1.CommitRequest
+	30, // 47: qgraph.v1.GraphService.Call:input_type -> qgraph.v1.CallRequest
+	32, // 48: qgraph.v1.GraphService.Resolve:input_type -> qgraph.v1.ResolveRequest
+	34, // 49: qgraph.v1.GraphService.Watch:input_type -> qgraph.v1.WatchRequest
+	37, // 50: qgraph.v1.GraphService.CreateIndex:input_type -> qgraph.v1.CreateIndexRequest
+	39, // 51: qgraph.v1.GraphService.ListIndexes:input_type -> qgraph.v1.ListIndexesRequest
+	41, // 52: qgraph.v1.GraphService.DropIndex:input_type -> qgraph.v1.DropIndexRequest
+	6,  // 53: qgraph.v1.GraphService.Get:output_type -> qgraph.v1.GetResponse
+	8,  // 54: qgraph.v1.GraphService.Scan:output_type -> qgraph.v1.ScanResponse
+	10, // 55: qgraph.v1.GraphService.Query:output_type -> qgraph.v1.QueryResponse
+	11, // 56: qgraph.v1.GraphService.Count:output_type -> qgraph.v1.CountResponse
+	13, // 57: qgraph.v1.GraphService.Sum:output_type -> qgraph.v1.Totals
+	15, // 58: qgraph.v1.GraphService.Traverse:output_type -> qgraph.v1.TraverseResponse
+	29, // 59: qgraph.v1.GraphService.Commit:output_type -> qgraph.v1.CommitResponse
+	31, // 60: qgraph.v1.GraphService.Call:output_type -> qgraph.v1.CallResponse
+	33, // 61: qgraph.v1.GraphService.Resolve:output_type -> qgraph.v1.ResolveResponse
+	36, // 62: qgraph.v1.GraphService.Watch:output_type -> qgraph.v1.WatchResponse
+	38, // 63: qgraph.v1.GraphService.CreateIndex:output_type -> qgraph.v1.CreateIndexResponse
+	40, // 64: qgraph.v1.GraphService.ListIndexes:output_type -> qgraph.v1.ListIndexesResponse
+	42, // 65: qgraph.v1.GraphService.DropIndex:output_type -> qgraph.v1.DropIndexResponse
+	53, // [53:66] is the sub-list for method output_type
+	40, // [40:53] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_v1_graph_proto_init() }
@@ -3710,19 +3940,20 @@ func file_qgraph_v1_graph_proto_init() {
 		(*Object_Value)(nil),
 		(*Object_ValueBytes)(nil),
 	}
-	file_qgraph_v1_graph_proto_msgTypes[11].OneofWrappers = []any{}
-	file_qgraph_v1_graph_proto_msgTypes[14].OneofWrappers = []any{
+	file_qgraph_v1_graph_proto_msgTypes[13].OneofWrappers = []any{}
+	file_qgraph_v1_graph_proto_msgTypes[16].OneofWrappers = []any{
 		(*Condition_Version)(nil),
 		(*Condition_Exists)(nil),
 		(*Condition_Counter)(nil),
 		(*Condition_Scan)(nil),
 		(*Condition_Query)(nil),
 	}
-	file_qgraph_v1_graph_proto_msgTypes[17].OneofWrappers = []any{
+	file_qgraph_v1_graph_proto_msgTypes[19].OneofWrappers = []any{
 		(*QueryCondition_Version)(nil),
 		(*QueryCondition_Count)(nil),
+		(*QueryCondition_Sum)(nil),
 	}
-	file_qgraph_v1_graph_proto_msgTypes[18].OneofWrappers = []any{
+	file_qgraph_v1_graph_proto_msgTypes[21].OneofWrappers = []any{
 		(*Operation_Put)(nil),
 		(*Operation_Delete)(nil),
 		(*Operation_Add)(nil),
@@ -3731,42 +3962,42 @@ func file_qgraph_v1_graph_proto_init() {
 		(*Operation_SetGroup)(nil),
 		(*Operation_Patch)(nil),
 	}
-	file_qgraph_v1_graph_proto_msgTypes[19].OneofWrappers = []any{
+	file_qgraph_v1_graph_proto_msgTypes[22].OneofWrappers = []any{
 		(*Put_Value)(nil),
 		(*Put_ValueBytes)(nil),
 	}
-	file_qgraph_v1_graph_proto_msgTypes[20].OneofWrappers = []any{
+	file_qgraph_v1_graph_proto_msgTypes[23].OneofWrappers = []any{
 		(*Patch_Operations)(nil),
 		(*Patch_Text)(nil),
 	}
-	file_qgraph_v1_graph_proto_msgTypes[22].OneofWrappers = []any{}
-	file_qgraph_v1_graph_proto_msgTypes[26].OneofWrappers = []any{
+	file_qgraph_v1_graph_proto_msgTypes[25].OneofWrappers = []any{}
+	file_qgraph_v1_graph_proto_msgTypes[29].OneofWrappers = []any{
 		(*CallRequest_Argument)(nil),
 		(*CallRequest_ArgumentBytes)(nil),
 	}
-	file_qgraph_v1_graph_proto_msgTypes[27].OneofWrappers = []any{
+	file_qgraph_v1_graph_proto_msgTypes[30].OneofWrappers = []any{
 		(*CallResponse_Result)(nil),
 		(*CallResponse_ResultBytes)(nil),
 	}
-	file_qgraph_v1_graph_proto_msgTypes[28].OneofWrappers = []any{
+	file_qgraph_v1_graph_proto_msgTypes[31].OneofWrappers = []any{
 		(*ResolveRequest_IdempotencyKey)(nil),
 		(*ResolveRequest_Attempt)(nil),
 	}
-	file_qgraph_v1_graph_proto_msgTypes[29].OneofWrappers = []any{
+	file_qgraph_v1_graph_proto_msgTypes[32].OneofWrappers = []any{
 		(*ResolveResponse_Result)(nil),
 		(*ResolveResponse_ResultBytes)(nil),
 	}
-	file_qgraph_v1_graph_proto_msgTypes[31].OneofWrappers = []any{}
-	file_qgraph_v1_graph_proto_msgTypes[33].OneofWrappers = []any{}
-	file_qgraph_v1_graph_proto_msgTypes[39].OneofWrappers = []any{}
-	file_qgraph_v1_graph_proto_msgTypes[41].OneofWrappers = []any{}
+	file_qgraph_v1_graph_proto_msgTypes[34].OneofWrappers = []any{}
+	file_qgraph_v1_graph_proto_msgTypes[36].OneofWrappers = []any{}
+	file_qgraph_v1_graph_proto_msgTypes[42].OneofWrappers = []any{}
+	file_qgraph_v1_graph_proto_msgTypes[44].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qgraph_v1_graph_proto_rawDesc), len(file_qgraph_v1_graph_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   42,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

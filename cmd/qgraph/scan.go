@@ -66,7 +66,7 @@ func (q *queryFlags) buildQuery() (query qgraph.Query, err error) {
 func newScanCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "scan [PREFIX]",
-		Short: "List or count a range of keys or of an index",
+		Short: "List, count or sum a range of keys or of an index",
 		Long: `Print the objects whose keys start with PREFIX, in key order, as one line of JSON each.
 
 With --index, PREFIX, --start and --end apply to the index's first field without an --equal. A VALUE is
@@ -77,6 +77,7 @@ Each page of results is one transaction. For a consistent copy of many objects, 
 		Example: `  qgraph scan shipment/ --keys-only
   qgraph scan --index due --end 2030-01-08T14:00:00Z --limit 20
   qgraph scan --index by-status --equal late --count
+  qgraph scan --index board --equal leeds --sum weight
   qgraph scan --refers-to truck/2`,
 		Args: cobra.MaximumNArgs(1),
 	}
@@ -85,9 +86,10 @@ Each page of results is one transaction. For a consistent copy of many objects, 
 	flags.StringVar(&selection.query.Cursor, "cursor", "", "continue after the results of an earlier scan, which has printed `CURSOR`")
 	flags.BoolVar(&selection.query.KeysOnly, "keys-only", false, "print only the keys, as text")
 	counts := flags.Bool("count", false, "print only the number of results")
+	summedField := flags.String("sum", "", "print only the exact sum of the numbers in the index's `FIELD`")
 	timeout := flags.Duration("timeout", time.Minute, "how long to wait for each page")
 	command.MarkFlagsMutuallyExclusive("index", "refers-to")
-	command.MarkFlagsMutuallyExclusive("count", "keys-only")
+	command.MarkFlagsMutuallyExclusive("count", "sum", "keys-only")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		query, err := selection.buildQuery()
 		if err != nil {
@@ -108,7 +110,9 @@ Each page of results is one transaction. For a consistent copy of many objects, 
 			defer cancel()
 			return client.View(ctx, function)
 		}
-		if *counts {
+		if flags.Changed("sum") {
+			return printSum(command, runView, query, *summedField)
+		} else if *counts {
 			return printCount(command.OutOrStdout(), runView, query)
 		}
 		cursor, err := printPages(command.OutOrStdout(), runView, query)
@@ -131,6 +135,22 @@ func printCount(output io.Writer, runView viewRunner, query qgraph.Query) error 
 	if err == nil {
 		_, err = fmt.Fprintln(output, count)
 	}
+	return err
+}
+
+func printSum(command *cobra.Command, runView viewRunner, query qgraph.Query, field string) error {
+	var totals qgraph.Totals
+	err := runView(func(tx *qgraph.Tx) (err error) {
+		totals, err = tx.Sum(query, field)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if otherCount := totals.Count - totals.NumberCount; otherCount > 0 {
+		command.PrintErrf("%d of the %d results have no number in %s\n", otherCount, totals.Count, field)
+	}
+	_, err = fmt.Fprintln(command.OutOrStdout(), totals.Sum)
 	return err
 }
 

@@ -185,6 +185,9 @@ func TestQueriesObeyRights(t *testing.T) {
 	result, err := writer.Call(newStepContext(t), "put-and-query", "user/3", []byte("user/3"))
 	requireNoError(t, err)
 	expectText(t, string(result), `[user/1 user/3] {"email":"ann"} 3`)
+	result, err = writer.Call(newStepContext(t), "sum-emails", "user/4", []byte("user/4"))
+	requireNoError(t, err)
+	expectText(t, string(result), "{4 1 0.5}")
 	_, err = restricted.Call(newStepContext(t), "put-and-query", "user/own/1", []byte("user/own/1"))
 	expectError(t, err, qgraph.ErrPermissionDenied)
 

@@ -3,7 +3,7 @@ import { BoundError, leftBatchSignal, QGraphError, waitSignal } from "./errors.j
 import { encodeJson, modifyJsonText } from "./json.js";
 import { checkCount, checkKey, checkName, checkPrefix, checkText, compareKeys, findPrefixEnd, findShard, isMovable, isSystemKey, limits, quote } from "./keyspace.js";
 import { decodeItem, encodeContent, GraphObject, newNotFoundError, type Ref } from "./object.js";
-import { encodeQuery, type Page, type Query } from "./query.js";
+import { decodeTotals, encodeQuery, encodeSum, type Page, type Query, type Totals } from "./query.js";
 import type { ReadSet } from "./reads.js";
 import type { Run } from "./run.js";
 import type { Scope } from "./scope.js";
@@ -109,6 +109,15 @@ export class TransactionHandle implements Transaction {
   async count(query: Query): Promise<number> {
     const encoded = { ...this.#checkRead(() => encodeQuery(query)), countsOnly: true };
     return this.#scope.trackRead(async () => (query.limit === 0 ? 0 : Number((await this.#readQuery(encoded)).count)));
+  }
+
+  async sum(query: Query, field: string): Promise<Totals> {
+    const encoded = this.#checkRead(() => encodeSum(query, field));
+    return this.#scope.trackRead(async () => {
+      const { totals } = await this.#readQuery(encoded);
+      if (!totals) throw (this.#run.runError ??= new QGraphError("invalid", "a sum needs every server to be upgraded"));
+      return decodeTotals(totals);
+    });
   }
 
   async traverse(roots: readonly string[], options: TraverseOptions = {}): Promise<GraphObject[]> {

@@ -1,8 +1,9 @@
 import { QGraphError } from "./errors.js";
 import { compareKeys } from "./keyspace.js";
 import { decodeItem } from "./object.js";
+import { areTotalsEqual, decodeTotals } from "./query.js";
 import { createFrame, type Frame, listHeldObjects } from "./watched.js";
-import type { HeldObjects, Item, MemberEdit, WatchFrame } from "./wire.js";
+import type { HeldObjects, Item, MemberEdit, Totals, WatchFrame } from "./wire.js";
 
 /** Maps a counter's name, or "" for the body, to what is known of it. */
 type ByCounter<T> = Map<string, T>;
@@ -18,6 +19,9 @@ export class WatchedMembers {
   /** The version of each member's body, and the values of its counters. */
   #delivered = new Map<string, ByCounter<bigint>>();
   readonly #staged = new Map<string, ByCounter<Item>>();
+  /** As of the last frame, if the query counts. */
+  #totals: Totals | undefined;
+  #deliveredTotals: Totals | undefined;
 
   /** Like that of WatchedCopies. */
   revertToDelivered(): HeldObjects | undefined {
@@ -28,6 +32,7 @@ export class WatchedMembers {
   applyFrame(frame: WatchFrame): void {
     for (const item of frame.items) this.#staged.set(item.key, (this.#staged.get(item.key) ?? new Map()).set(item.counter, item));
     if (frame.members) this.#keys = applyEdit(this.#keys, frame.members);
+    this.#totals = frame.totals ?? this.#totals;
   }
 
   /** Returns the difference between the delivered state and the staged one. */
@@ -37,6 +42,7 @@ export class WatchedMembers {
       frame.removed = this.#deliverKeys();
       frame.membersChanged = true;
     }
+    if (this.#totals && !areTotalsEqual(this.#totals, this.#deliveredTotals)) frame.totals = decodeTotals((this.#deliveredTotals = this.#totals));
     frame.members = this.#deliveredKeys = this.#keys;
     for (const key of [...this.#staged.keys()].sort(compareKeys)) {
       const delivered = this.#delivered.get(key);

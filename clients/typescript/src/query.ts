@@ -46,6 +46,34 @@ export interface Page {
   cursor: string;
 }
 
+/** Summarizes the results of a query. */
+export interface Totals {
+  /** The number of results. */
+  count: number;
+  /** That of the results whose summed field is a number. Null and other values add nothing. */
+  numberCount: number;
+  /** The number nearest to `exactSum`, or an infinity beyond the range of numbers. */
+  sum: number;
+  /** The sum of those numbers as an exact decimal of any size, such as "-12.5". */
+  exactSum: string;
+}
+
+export function decodeTotals({ count, numberCount, sum }: wire.Totals): Totals {
+  return { count: Number(count), numberCount: Number(numberCount), sum: Number(sum), exactSum: sum };
+}
+
+export function areTotalsEqual(first: wire.Totals | undefined, second: wire.Totals | undefined): boolean {
+  return first?.count === second?.count && first?.numberCount === second?.numberCount && first?.sum === second?.sum;
+}
+
+/** Returns the message for the totals of query, with the sum of field. */
+export function encodeSum(query: Query, field: string): wire.Query {
+  checkText("the field of a sum", field, Infinity);
+  if (field === "") throw new QGraphError("invalid", "the field of a sum is empty");
+  if (query.limit === 0) throw new QGraphError("invalid", "the query of a sum has a limit; a sum covers the whole range");
+  return { ...encodeQuery(query), countsOnly: true, summedField: field };
+}
+
 function encodeValue(name: string, value: QueryValue): string {
   if (typeof value === "string") checkText(name, value, Infinity);
   if (value instanceof Date && Number.isNaN(value.getTime())) throw new QGraphError("invalid", `${name} is an invalid Date`);
@@ -89,8 +117,9 @@ export function listRanges(parts: readonly wire.Part[]): ShardRange[] {
 export function applyResults(queries: readonly AnsweredQuery[], results: readonly wire.QueryResult[]): boolean {
   let hasChanged = false;
   for (const [index, answered] of queries.entries()) {
-    const [{ keys, count, cursor }, next] = [answered.result, results[index]!];
+    const [{ keys, count, cursor, totals }, next] = [answered.result, results[index]!];
     hasChanged ||= count !== next.count || cursor !== next.cursor || keys.length !== next.keys.length || keys.some((key, at) => key !== next.keys[at]);
+    hasChanged ||= !areTotalsEqual(totals, next.totals);
     answered.result = next;
   }
   return hasChanged;

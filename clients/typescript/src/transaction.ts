@@ -1,5 +1,5 @@
 import type { GraphObject, Ref } from "./object.js";
-import type { Page, Query } from "./query.js";
+import type { Page, Query, Totals } from "./query.js";
 import type { Bounds } from "./writes.js";
 
 export interface ScanOptions {
@@ -34,6 +34,8 @@ export interface ReadTransaction {
   query(query: Query): Promise<Page>;
   /** Returns the number of results of query, without reading them. */
   count(query: Query): Promise<number>;
+  /** Counts the results of query, which has no limit, and adds up `field`, which is one of the fields of its index. */
+  sum(query: Query, field: string): Promise<Totals>;
   /** Returns each object that is reached from roots once, in breadth-first order. */
   traverse(roots: readonly string[], options?: TraverseOptions): Promise<GraphObject[]>;
   /** Ends this run, and reruns the function once something that it read has changed. */

@@ -1,6 +1,7 @@
 import { create } from "@bufbuild/protobuf";
 import { compareKeys, findShard, limits } from "./keyspace.js";
 import { decodeItem, GraphObject } from "./object.js";
+import type { Totals } from "./query.js";
 import { type HeldObjects, HeldObjectsSchema, type Item, type WatchFrame } from "./wire.js";
 
 /** Takes a watcher's copies from one consistent state to a later one. It holds whole transactions. */
@@ -17,6 +18,8 @@ export interface Frame {
   membersChanged: boolean;
   /** The keys that have left `members`, in key order. */
   removed: string[];
+  /** Is present if the watch has `count` or `sum`. With only `count`, its sum is 0 and its `exactSum` is empty. */
+  totals?: Totals;
 }
 
 export interface Counter {
@@ -31,7 +34,7 @@ export function createFrame(initial: boolean): Frame {
 
 /** Returns undefined for a frame that tells the application nothing. */
 export function omitEmptyFrame(frame: Frame): Frame | undefined {
-  return frame.initial || frame.membersChanged || frame.objects.length + frame.counters.length > 0 ? frame : undefined;
+  return frame.initial || frame.membersChanged || frame.totals || frame.objects.length + frame.counters.length > 0 ? frame : undefined;
 }
 
 /** Bounds the UTF-16 length of the keys in one request. */

@@ -65,3 +65,28 @@ test("an index that is partitioned by the folded elements of an array is listed,
   assert.deepEqual((await client.view((tx) => tx.query({ index: "tags", equal: ["strasse"] }))).keys, ["crate/1", "crate/2"]);
   await assert.rejects(client.createIndex({ name: "other", fields: ["a", "b"], partitionBy: "b" }), /expected its first field/);
 });
+
+test("a sum is exact, and is watched beside a traversal from a query", async () => {
+  const putLoad = (number: number, weight: unknown) =>
+    client.update((tx) => tx.put(`load/${number}`, JSON.stringify({ depot: "leeds", weight }), [{ label: "truck", key: `truck/${number}` }]));
+  await client.createIndex({ name: "board", prefix: "load/", fields: ["depot", "weight"], partitionBy: "depot" });
+  await Promise.all([putLoad(1, 0.1), putLoad(2, 0.2), putLoad(3, "heavy")]);
+  const query = { index: "board", equal: ["leeds"] };
+  const totals = { count: 3, numberCount: 2, sum: 0.3, exactSum: "0.3" };
+  assert.deepEqual(await client.view((tx) => tx.sum(query, "weight")), totals);
+  for (const [limit, field] of [[0, "weight"], [1, "weight"], [undefined, ""], [undefined, "other"]] as const) {
+    await assert.rejects(client.view((tx) => tx.sum({ ...query, ...(limit !== undefined && { limit }) }, field)), { code: "invalid" });
+  }
+  assert.throws(() => client.watch({ keys: ["a"], count: true }), { code: "invalid" });
+  assert.throws(() => client.watch({ query, traversal: { roots: ["a"] } }), { code: "invalid" });
+  assert.throws(() => client.watch({ traversal: {} }), { code: "invalid" });
+
+  const watchers = [{ query, sum: "weight" }, { query, count: true }, { query: { ...query, limit: 1 }, traversal: {} }].map((options) => client.watch(options));
+  const readFrames = () => Promise.all(watchers.map(async (watcher) => (await watcher[Symbol.asyncIterator]().next()).value!));
+  let [summed, counted, traversed] = await readFrames();
+  assert.deepEqual([summed!.totals, counted!.totals!.count, traversed!.members], [totals, 3, ["load/1", "truck/1"]]);
+  await putLoad(4, -1);
+  [summed, counted, traversed] = await readFrames();
+  assert.deepEqual([summed!.totals!.exactSum, counted!.totals!.count, traversed!.members], ["-0.7", 4, ["load/4", "truck/4"]]);
+  for (const watcher of watchers) watcher.close();
+});

@@ -45,6 +45,7 @@ const (
 	OperationQuery                        // query -> cursor, keys
 	OperationCount                        // query -> count
 	OperationRefuseRead                   // message
+	OperationSum                          // field, query -> count, count of numbers, sum
 )
 
 // MinProvisionalVersion is above every committed version. The versions from it on belong to writes of earlier calls that

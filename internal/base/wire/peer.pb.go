@@ -2189,6 +2189,7 @@ type ShardResponse struct {
 	Range         *RangeRead             `protobuf:"bytes,5,opt,name=range,proto3" json:"range,omitempty"`
 	Truncated     bool                   `protobuf:"varint,6,opt,name=truncated,proto3" json:"truncated,omitempty"`
 	ItemCount     uint32                 `protobuf:"varint,22,opt,name=item_count,json=itemCount,proto3" json:"item_count,omitempty"` // for a scan
+	Totals        *Totals                `protobuf:"bytes,23,opt,name=totals,proto3" json:"totals,omitempty"`                         // for ScanRequest.summed_field
 	MeasuredBytes uint64                 `protobuf:"varint,20,opt,name=measured_bytes,json=measuredBytes,proto3" json:"measured_bytes,omitempty"`
 	Usage         *UsageReport           `protobuf:"bytes,120,opt,name=usage,proto3" json:"usage,omitempty"`
 	Catalog       *IndexCatalog          `protobuf:"bytes,50,opt,name=catalog,proto3" json:"catalog,omitempty"`
@@ -2277,6 +2278,13 @@ func (x *ShardResponse) GetItemCount() uint32 {
 		return x.ItemCount
 	}
 	return 0
+}
+
+func (x *ShardResponse) GetTotals() *Totals {
+	if x != nil {
+		return x.Totals
+	}
+	return nil
 }
 
 func (x *ShardResponse) GetMeasuredBytes() uint64 {
@@ -2895,7 +2903,7 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\x04view\x18\x82\x01 \x01(\v2\x19.qgraph.wire.v1.ShardViewR\x04view\x12@\n" +
 	"\x0funchanged_since\x18\x83\x01 \x01(\v2\x16.qgraph.wire.v1.MarkerR\x0eunchangedSince\x12\x1a\n" +
 	"\bhas_wait\x18\x84\x01 \x01(\bR\ahasWait\x124\n" +
-	"\x16may_defer_confirmation\x18\v \x01(\bR\x14mayDeferConfirmationJ\x04\b\a\x10\v\"\xf9\x04\n" +
+	"\x16may_defer_confirmation\x18\v \x01(\bR\x14mayDeferConfirmationJ\x04\b\a\x10\v\"\xa9\x05\n" +
 	"\rShardResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x121\n" +
@@ -2904,7 +2912,8 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\x05range\x18\x05 \x01(\v2\x19.qgraph.wire.v1.RangeReadR\x05range\x12\x1c\n" +
 	"\ttruncated\x18\x06 \x01(\bR\ttruncated\x12\x1d\n" +
 	"\n" +
-	"item_count\x18\x16 \x01(\rR\titemCount\x12%\n" +
+	"item_count\x18\x16 \x01(\rR\titemCount\x12.\n" +
+	"\x06totals\x18\x17 \x01(\v2\x16.qgraph.wire.v1.TotalsR\x06totals\x12%\n" +
 	"\x0emeasured_bytes\x18\x14 \x01(\x04R\rmeasuredBytes\x121\n" +
 	"\x05usage\x18x \x01(\v2\x1b.qgraph.wire.v1.UsageReportR\x05usage\x126\n" +
 	"\acatalog\x182 \x01(\v2\x1c.qgraph.wire.v1.IndexCatalogR\acatalog\x12;\n" +
@@ -3026,13 +3035,14 @@ var file_qgraph_wire_v1_peer_proto_goTypes = []any{
 	(*Marker)(nil),                   // 44: qgraph.wire.v1.Marker
 	(*Item)(nil),                     // 45: qgraph.wire.v1.Item
 	(*RangeRead)(nil),                // 46: qgraph.wire.v1.RangeRead
-	(*UsageReport)(nil),              // 47: qgraph.wire.v1.UsageReport
-	(*IndexCatalog)(nil),             // 48: qgraph.wire.v1.IndexCatalog
-	(*Redirect)(nil),                 // 49: qgraph.wire.v1.Redirect
-	(*ShardViewResult)(nil),          // 50: qgraph.wire.v1.ShardViewResult
-	(*Release)(nil),                  // 51: qgraph.wire.v1.Release
-	(*Commit)(nil),                   // 52: qgraph.wire.v1.Commit
-	(*ChangeLogEnd)(nil),             // 53: qgraph.wire.v1.ChangeLogEnd
+	(*Totals)(nil),                   // 47: qgraph.wire.v1.Totals
+	(*UsageReport)(nil),              // 48: qgraph.wire.v1.UsageReport
+	(*IndexCatalog)(nil),             // 49: qgraph.wire.v1.IndexCatalog
+	(*Redirect)(nil),                 // 50: qgraph.wire.v1.Redirect
+	(*ShardViewResult)(nil),          // 51: qgraph.wire.v1.ShardViewResult
+	(*Release)(nil),                  // 52: qgraph.wire.v1.Release
+	(*Commit)(nil),                   // 53: qgraph.wire.v1.Commit
+	(*ChangeLogEnd)(nil),             // 54: qgraph.wire.v1.ChangeLogEnd
 }
 var file_qgraph_wire_v1_peer_proto_depIdxs = []int32{
 	10, // 0: qgraph.wire.v1.PeerBatch.elections:type_name -> qgraph.wire.v1.Election
@@ -3089,21 +3099,22 @@ var file_qgraph_wire_v1_peer_proto_depIdxs = []int32{
 	37, // 51: qgraph.wire.v1.ShardResponse.failure:type_name -> qgraph.wire.v1.Failure
 	45, // 52: qgraph.wire.v1.ShardResponse.items:type_name -> qgraph.wire.v1.Item
 	46, // 53: qgraph.wire.v1.ShardResponse.range:type_name -> qgraph.wire.v1.RangeRead
-	47, // 54: qgraph.wire.v1.ShardResponse.usage:type_name -> qgraph.wire.v1.UsageReport
-	48, // 55: qgraph.wire.v1.ShardResponse.catalog:type_name -> qgraph.wire.v1.IndexCatalog
-	45, // 56: qgraph.wire.v1.ShardResponse.prepared_items:type_name -> qgraph.wire.v1.Item
-	45, // 57: qgraph.wire.v1.ShardResponse.referents:type_name -> qgraph.wire.v1.Item
-	49, // 58: qgraph.wire.v1.ShardResponse.redirects:type_name -> qgraph.wire.v1.Redirect
-	50, // 59: qgraph.wire.v1.ShardResponse.view:type_name -> qgraph.wire.v1.ShardViewResult
-	51, // 60: qgraph.wire.v1.ShardRelease.release:type_name -> qgraph.wire.v1.Release
-	52, // 61: qgraph.wire.v1.ForwardedCommit.commit:type_name -> qgraph.wire.v1.Commit
-	34, // 62: qgraph.wire.v1.CheckpointChunk.ballot:type_name -> qgraph.wire.v1.Ballot
-	53, // 63: qgraph.wire.v1.CheckpointChunk.changes_end:type_name -> qgraph.wire.v1.ChangeLogEnd
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	47, // 54: qgraph.wire.v1.ShardResponse.totals:type_name -> qgraph.wire.v1.Totals
+	48, // 55: qgraph.wire.v1.ShardResponse.usage:type_name -> qgraph.wire.v1.UsageReport
+	49, // 56: qgraph.wire.v1.ShardResponse.catalog:type_name -> qgraph.wire.v1.IndexCatalog
+	45, // 57: qgraph.wire.v1.ShardResponse.prepared_items:type_name -> qgraph.wire.v1.Item
+	45, // 58: qgraph.wire.v1.ShardResponse.referents:type_name -> qgraph.wire.v1.Item
+	50, // 59: qgraph.wire.v1.ShardResponse.redirects:type_name -> qgraph.wire.v1.Redirect
+	51, // 60: qgraph.wire.v1.ShardResponse.view:type_name -> qgraph.wire.v1.ShardViewResult
+	52, // 61: qgraph.wire.v1.ShardRelease.release:type_name -> qgraph.wire.v1.Release
+	53, // 62: qgraph.wire.v1.ForwardedCommit.commit:type_name -> qgraph.wire.v1.Commit
+	34, // 63: qgraph.wire.v1.CheckpointChunk.ballot:type_name -> qgraph.wire.v1.Ballot
+	54, // 64: qgraph.wire.v1.CheckpointChunk.changes_end:type_name -> qgraph.wire.v1.ChangeLogEnd
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_peer_proto_init() }

@@ -685,6 +685,7 @@ func (m *ShardResponse) CloneVT() *ShardResponse {
 	r.Range = m.Range.CloneVT()
 	r.Truncated = m.Truncated
 	r.ItemCount = m.ItemCount
+	r.Totals = m.Totals.CloneVT()
 	r.MeasuredBytes = m.MeasuredBytes
 	r.Usage = m.Usage.CloneVT()
 	r.Catalog = m.Catalog.CloneVT()
@@ -3049,6 +3050,18 @@ func (m *ShardResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xf2
 		}
 	}
+	if m.Totals != nil {
+		size, err := m.Totals.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xba
+	}
 	if m.ItemCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ItemCount))
 		i--
@@ -4404,6 +4417,10 @@ func (m *ShardResponse) SizeVT() (n int) {
 	}
 	if m.ItemCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ItemCount))
+	}
+	if m.Totals != nil {
+		l = m.Totals.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Referents) > 0 {
 		for _, e := range m.Referents {
@@ -10300,6 +10317,42 @@ func (m *ShardResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 23:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Totals", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Totals == nil {
+				m.Totals = &Totals{}
+			}
+			if err := m.Totals.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Referents", wireType)

@@ -28,13 +28,17 @@ func (c *checker) checkQuery(query *Query) {
 	}
 	c.checkLimit("query size in bytes", query.SizeVT(), maxQueryBytes)
 	c.checkLimit("size of the query's prefix in bytes", len(query.Prefix), keyspace.MaxKeyBytes)
-	for _, text := range append([]string{query.Index, query.RefersTo, query.Prefix, query.Start, query.End}, query.Equal...) {
+	for _, text := range append([]string{query.Index, query.RefersTo, query.Prefix, query.Start, query.End, query.SummedField}, query.Equal...) {
 		c.require(utf8.ValidString(text), "query has a string that is not valid UTF-8")
 	}
 	if query.RefersTo != "" {
 		c.checkKey(query.RefersTo)
 	}
 	c.require(query.Index == "" || query.RefersTo == "", "query has both an index and a key that its objects refer to")
+	if query.SummedField != "" {
+		c.require(query.CountsOnly && query.Index != "", "a sum needs a query of an index")
+		c.require(query.Limit == 0, "the query of a sum has a limit; a sum covers the whole range")
+	}
 	c.require(query.Index != "" || len(query.Equal) == 0, "query has values for equal fields, but no index")
 	c.require(query.Index != "" || !strings.HasPrefix(query.Prefix, keyspace.SystemPrefix), "prefix of the query starts with a NUL byte")
 }

@@ -38,6 +38,7 @@ type Query struct {
 	Limit         uint64                 `protobuf:"varint,11,opt,name=limit,proto3" json:"limit,omitempty"` // 0: none. A page has at most keyspace.MaxKeysPerRead keys.
 	CountsOnly    bool                   `protobuf:"varint,12,opt,name=counts_only,json=countsOnly,proto3" json:"counts_only,omitempty"`
 	OmitsObjects  bool                   `protobuf:"varint,13,opt,name=omits_objects,json=omitsObjects,proto3" json:"omits_objects,omitempty"`
+	SummedField   string                 `protobuf:"bytes,14,opt,name=summed_field,json=summedField,proto3" json:"summed_field,omitempty"` // with counts_only: a field of the index, whose numbers are added up
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,6 +164,13 @@ func (x *Query) GetOmitsObjects() bool {
 	return false
 }
 
+func (x *Query) GetSummedField() string {
+	if x != nil {
+		return x.SummedField
+	}
+	return ""
+}
+
 type QueryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Query *Query                 `protobuf:"bytes,1,opt,name=query,proto3" json:"query,omitempty"`
@@ -239,6 +247,7 @@ type QueryResult struct {
 	Count         uint64                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`                         // for counts_only
 	Parts         []*Part                `protobuf:"bytes,4,rep,name=parts,proto3" json:"parts,omitempty"`                          // the ranges that validate the result
 	KeyPrefix     string                 `protobuf:"bytes,5,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"` // the query needs the read right on it
+	Totals        *Totals                `protobuf:"bytes,6,opt,name=totals,proto3" json:"totals,omitempty"`                        // for summed_field
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,11 +317,18 @@ func (x *QueryResult) GetKeyPrefix() string {
 	return ""
 }
 
+func (x *QueryResult) GetTotals() *Totals {
+	if x != nil {
+		return x.Totals
+	}
+	return nil
+}
+
 var File_qgraph_wire_v1_query_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1aqgraph/wire/v1/query.proto\x12\x0eqgraph.wire.v1\x1a qgraph/wire/v1/transaction.proto\"\xed\x02\n" +
+	"\x1aqgraph/wire/v1/query.proto\x12\x0eqgraph.wire.v1\x1a qgraph/wire/v1/transaction.proto\"\x90\x03\n" +
 	"\x05Query\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\tR\x05index\x12\x1b\n" +
 	"\trefers_to\x18\x02 \x01(\tR\brefersTo\x12\x14\n" +
@@ -329,19 +345,21 @@ const file_qgraph_wire_v1_query_proto_rawDesc = "" +
 	"\x05limit\x18\v \x01(\x04R\x05limit\x12\x1f\n" +
 	"\vcounts_only\x18\f \x01(\bR\n" +
 	"countsOnly\x12#\n" +
-	"\romits_objects\x18\r \x01(\bR\fomitsObjects\"\xb3\x01\n" +
+	"\romits_objects\x18\r \x01(\bR\fomitsObjects\x12!\n" +
+	"\fsummed_field\x18\x0e \x01(\tR\vsummedField\"\xb3\x01\n" +
 	"\fQueryRequest\x12+\n" +
 	"\x05query\x18\x01 \x01(\v2\x15.qgraph.wire.v1.QueryR\x05query\x12-\n" +
 	"\x06writes\x18\x02 \x03(\v2\x15.qgraph.wire.v1.WriteR\x06writes\x12%\n" +
 	"\x0eprefers_atomic\x18\x03 \x01(\bR\rprefersAtomic\x12 \n" +
-	"\vtransaction\x18\x04 \x01(\x06R\vtransaction\"\x9a\x01\n" +
+	"\vtransaction\x18\x04 \x01(\x06R\vtransaction\"\xca\x01\n" +
 	"\vQueryResult\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\x04R\x05count\x12*\n" +
 	"\x05parts\x18\x04 \x03(\v2\x14.qgraph.wire.v1.PartR\x05parts\x12\x1d\n" +
 	"\n" +
-	"key_prefix\x18\x05 \x01(\tR\tkeyPrefixB6Z4github.com/dalmoor-freight/qgraph/internal/base/wireb\x06proto3"
+	"key_prefix\x18\x05 \x01(\tR\tkeyPrefix\x12.\n" +
+	"\x06totals\x18\x06 \x01(\v2\x16.qgraph.wire.v1.TotalsR\x06totalsB6Z4github.com/dalmoor-freight/qgraph/internal/base/wireb\x06proto3"
 
 var (
 	file_qgraph_wire_v1_query_proto_rawDescOnce sync.Once
@@ -362,16 +380,18 @@ var file_qgraph_wire_v1_query_proto_goTypes = []any{
 	(*QueryResult)(nil),  // 2: qgraph.wire.v1.QueryResult
 	(*Write)(nil),        // 3: qgraph.wire.v1.Write
 	(*Part)(nil),         // 4: qgraph.wire.v1.Part
+	(*Totals)(nil),       // 5: qgraph.wire.v1.Totals
 }
 var file_qgraph_wire_v1_query_proto_depIdxs = []int32{
 	0, // 0: qgraph.wire.v1.QueryRequest.query:type_name -> qgraph.wire.v1.Query
 	3, // 1: qgraph.wire.v1.QueryRequest.writes:type_name -> qgraph.wire.v1.Write
 	4, // 2: qgraph.wire.v1.QueryResult.parts:type_name -> qgraph.wire.v1.Part
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 3: qgraph.wire.v1.QueryResult.totals:type_name -> qgraph.wire.v1.Totals
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_query_proto_init() }

@@ -535,6 +535,7 @@ type ScanRequest struct {
 	ListsDirectory       bool   `protobuf:"varint,21,opt,name=lists_directory,json=listsDirectory,proto3" json:"lists_directory,omitempty"`                    // the items are the keys whose directory this shard is (P1), with the location of a moved object
 	CountsOnly           bool   `protobuf:"varint,22,opt,name=counts_only,json=countsOnly,proto3" json:"counts_only,omitempty"`                                // between servers: asks for ShardResponse.item_count instead of items
 	VersionsOnly         bool   `protobuf:"varint,23,opt,name=versions_only,json=versionsOnly,proto3" json:"versions_only,omitempty"`                          // between servers: the items need only their keys and versions
+	SummedField          uint32 `protobuf:"varint,24,opt,name=summed_field,json=summedField,proto3" json:"summed_field,omitempty"`                             // with counts_only: asks for ShardResponse.totals of the entries' field at this position, from 1
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -653,6 +654,74 @@ func (x *ScanRequest) GetVersionsOnly() bool {
 	return false
 }
 
+func (x *ScanRequest) GetSummedField() uint32 {
+	if x != nil {
+		return x.SummedField
+	}
+	return 0
+}
+
+// Totals summarizes index entries.
+type Totals struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Count         uint64                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	NumberCount   uint64                 `protobuf:"varint,2,opt,name=number_count,json=numberCount,proto3" json:"number_count,omitempty"` // of the entries whose summed field is a number
+	Sum           string                 `protobuf:"bytes,3,opt,name=sum,proto3" json:"sum,omitempty"`                                     // of those numbers, as an exact decimal; empty if no field is summed
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Totals) Reset() {
+	*x = Totals{}
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Totals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Totals) ProtoMessage() {}
+
+func (x *Totals) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Totals.ProtoReflect.Descriptor instead.
+func (*Totals) Descriptor() ([]byte, []int) {
+	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Totals) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Totals) GetNumberCount() uint64 {
+	if x != nil {
+		return x.NumberCount
+	}
+	return 0
+}
+
+func (x *Totals) GetSum() string {
+	if x != nil {
+		return x.Sum
+	}
+	return ""
+}
+
 // Write replaces, edits or deletes an object's body. A transaction has one Write per key.
 type Write struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -672,7 +741,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[6]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +753,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[6]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +766,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{6}
+	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Write) GetKey() string {
@@ -770,7 +839,7 @@ type Relocation struct {
 
 func (x *Relocation) Reset() {
 	*x = Relocation{}
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[7]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +851,7 @@ func (x *Relocation) String() string {
 func (*Relocation) ProtoMessage() {}
 
 func (x *Relocation) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[7]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +864,7 @@ func (x *Relocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relocation.ProtoReflect.Descriptor instead.
 func (*Relocation) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{7}
+	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Relocation) GetTarget() uint32 {
@@ -837,7 +906,7 @@ type Counter struct {
 
 func (x *Counter) Reset() {
 	*x = Counter{}
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +918,7 @@ func (x *Counter) String() string {
 func (*Counter) ProtoMessage() {}
 
 func (x *Counter) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +931,7 @@ func (x *Counter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counter.ProtoReflect.Descriptor instead.
 func (*Counter) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{8}
+	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Counter) GetName() string {
@@ -899,7 +968,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +980,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +993,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{9}
+	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Placement) GetGroup() uint64 {
@@ -972,7 +1041,7 @@ type GroupChange struct {
 
 func (x *GroupChange) Reset() {
 	*x = GroupChange{}
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1053,7 @@ func (x *GroupChange) String() string {
 func (*GroupChange) ProtoMessage() {}
 
 func (x *GroupChange) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1066,7 @@ func (x *GroupChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChange.ProtoReflect.Descriptor instead.
 func (*GroupChange) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{10}
+	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GroupChange) GetKey() string {
@@ -1048,7 +1117,7 @@ type StoredObject struct {
 
 func (x *StoredObject) Reset() {
 	*x = StoredObject{}
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[11]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1129,7 @@ func (x *StoredObject) String() string {
 func (*StoredObject) ProtoMessage() {}
 
 func (x *StoredObject) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[11]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1142,7 @@ func (x *StoredObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredObject.ProtoReflect.Descriptor instead.
 func (*StoredObject) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{11}
+	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StoredObject) GetVersion() uint64 {
@@ -1115,7 +1184,7 @@ type Redirect struct {
 
 func (x *Redirect) Reset() {
 	*x = Redirect{}
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1196,7 @@ func (x *Redirect) String() string {
 func (*Redirect) ProtoMessage() {}
 
 func (x *Redirect) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1209,7 @@ func (x *Redirect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirect.ProtoReflect.Descriptor instead.
 func (*Redirect) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{12}
+	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Redirect) GetRead() *Read {
@@ -1167,7 +1236,7 @@ type RefEdit struct {
 
 func (x *RefEdit) Reset() {
 	*x = RefEdit{}
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[13]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1248,7 @@ func (x *RefEdit) String() string {
 func (*RefEdit) ProtoMessage() {}
 
 func (x *RefEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[13]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1261,7 @@ func (x *RefEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefEdit.ProtoReflect.Descriptor instead.
 func (*RefEdit) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{13}
+	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RefEdit) GetRef() *Ref {
@@ -1224,7 +1293,7 @@ type Add struct {
 
 func (x *Add) Reset() {
 	*x = Add{}
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[14]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1305,7 @@ func (x *Add) String() string {
 func (*Add) ProtoMessage() {}
 
 func (x *Add) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[14]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1318,7 @@ func (x *Add) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Add.ProtoReflect.Descriptor instead.
 func (*Add) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{14}
+	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Add) GetKey() string {
@@ -1305,7 +1374,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[15]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1386,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[15]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1399,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{15}
+	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Part) GetShard() uint32 {
@@ -1405,7 +1474,7 @@ type ChangeOrigin struct {
 
 func (x *ChangeOrigin) Reset() {
 	*x = ChangeOrigin{}
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[16]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1486,7 @@ func (x *ChangeOrigin) String() string {
 func (*ChangeOrigin) ProtoMessage() {}
 
 func (x *ChangeOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[16]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1499,7 @@ func (x *ChangeOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeOrigin.ProtoReflect.Descriptor instead.
 func (*ChangeOrigin) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{16}
+	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ChangeOrigin) GetWallTimeUs() int64 {
@@ -1488,7 +1557,7 @@ type BatchMember struct {
 
 func (x *BatchMember) Reset() {
 	*x = BatchMember{}
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[17]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1569,7 @@ func (x *BatchMember) String() string {
 func (*BatchMember) ProtoMessage() {}
 
 func (x *BatchMember) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[17]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1582,7 @@ func (x *BatchMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchMember.ProtoReflect.Descriptor instead.
 func (*BatchMember) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{17}
+	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BatchMember) GetPrincipal() string {
@@ -1570,7 +1639,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[18]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1651,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[18]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1664,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{18}
+	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Commit) GetAttemptTime() uint64 {
@@ -1786,7 +1855,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[19]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1867,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[19]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +1880,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{19}
+	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Failure) GetCode() Code {
@@ -1958,7 +2027,7 @@ type Endpoint struct {
 
 func (x *Endpoint) Reset() {
 	*x = Endpoint{}
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[20]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2039,7 @@ func (x *Endpoint) String() string {
 func (*Endpoint) ProtoMessage() {}
 
 func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[20]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2052,7 @@ func (x *Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
 func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{20}
+	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Endpoint) GetAddress() string {
@@ -2036,7 +2105,7 @@ const file_qgraph_wire_v1_transaction_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\tR\x03end\x12!\n" +
 	"\fleader_index\x18\x03 \x01(\x04R\vleaderIndex\x12!\n" +
 	"\fchange_count\x18\x04 \x01(\x04R\vchangeCount\x12\x19\n" +
-	"\bis_query\x18\x14 \x01(\bR\aisQuery\"\x8f\x03\n" +
+	"\bis_query\x18\x14 \x01(\bR\aisQuery\"\xb2\x03\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\tR\x05start\x12\x10\n" +
@@ -2052,7 +2121,12 @@ const file_qgraph_wire_v1_transaction_proto_rawDesc = "" +
 	"\x0flists_directory\x18\x15 \x01(\bR\x0elistsDirectory\x12\x1f\n" +
 	"\vcounts_only\x18\x16 \x01(\bR\n" +
 	"countsOnly\x12#\n" +
-	"\rversions_only\x18\x17 \x01(\bR\fversionsOnly\"\xbd\x02\n" +
+	"\rversions_only\x18\x17 \x01(\bR\fversionsOnly\x12!\n" +
+	"\fsummed_field\x18\x18 \x01(\rR\vsummedField\"S\n" +
+	"\x06Totals\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\x04R\x05count\x12!\n" +
+	"\fnumber_count\x18\x02 \x01(\x04R\vnumberCount\x12\x10\n" +
+	"\x03sum\x18\x03 \x01(\tR\x03sum\"\xbd\x02\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\fR\acontent\x12\x16\n" +
@@ -2220,7 +2294,7 @@ func file_qgraph_wire_v1_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_qgraph_wire_v1_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_qgraph_wire_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_qgraph_wire_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_qgraph_wire_v1_transaction_proto_goTypes = []any{
 	(Code)(0),               // 0: qgraph.wire.v1.Code
 	(*Content)(nil),         // 1: qgraph.wire.v1.Content
@@ -2229,53 +2303,54 @@ var file_qgraph_wire_v1_transaction_proto_goTypes = []any{
 	(*Read)(nil),            // 4: qgraph.wire.v1.Read
 	(*RangeRead)(nil),       // 5: qgraph.wire.v1.RangeRead
 	(*ScanRequest)(nil),     // 6: qgraph.wire.v1.ScanRequest
-	(*Write)(nil),           // 7: qgraph.wire.v1.Write
-	(*Relocation)(nil),      // 8: qgraph.wire.v1.Relocation
-	(*Counter)(nil),         // 9: qgraph.wire.v1.Counter
-	(*Placement)(nil),       // 10: qgraph.wire.v1.Placement
-	(*GroupChange)(nil),     // 11: qgraph.wire.v1.GroupChange
-	(*StoredObject)(nil),    // 12: qgraph.wire.v1.StoredObject
-	(*Redirect)(nil),        // 13: qgraph.wire.v1.Redirect
-	(*RefEdit)(nil),         // 14: qgraph.wire.v1.RefEdit
-	(*Add)(nil),             // 15: qgraph.wire.v1.Add
-	(*Part)(nil),            // 16: qgraph.wire.v1.Part
-	(*ChangeOrigin)(nil),    // 17: qgraph.wire.v1.ChangeOrigin
-	(*BatchMember)(nil),     // 18: qgraph.wire.v1.BatchMember
-	(*Commit)(nil),          // 19: qgraph.wire.v1.Commit
-	(*Failure)(nil),         // 20: qgraph.wire.v1.Failure
-	(*Endpoint)(nil),        // 21: qgraph.wire.v1.Endpoint
-	(*WriteIndexing)(nil),   // 22: qgraph.wire.v1.WriteIndexing
-	(*CallRecord)(nil),      // 23: qgraph.wire.v1.CallRecord
-	(*CatalogMismatch)(nil), // 24: qgraph.wire.v1.CatalogMismatch
-	(*UniqueViolation)(nil), // 25: qgraph.wire.v1.UniqueViolation
+	(*Totals)(nil),          // 7: qgraph.wire.v1.Totals
+	(*Write)(nil),           // 8: qgraph.wire.v1.Write
+	(*Relocation)(nil),      // 9: qgraph.wire.v1.Relocation
+	(*Counter)(nil),         // 10: qgraph.wire.v1.Counter
+	(*Placement)(nil),       // 11: qgraph.wire.v1.Placement
+	(*GroupChange)(nil),     // 12: qgraph.wire.v1.GroupChange
+	(*StoredObject)(nil),    // 13: qgraph.wire.v1.StoredObject
+	(*Redirect)(nil),        // 14: qgraph.wire.v1.Redirect
+	(*RefEdit)(nil),         // 15: qgraph.wire.v1.RefEdit
+	(*Add)(nil),             // 16: qgraph.wire.v1.Add
+	(*Part)(nil),            // 17: qgraph.wire.v1.Part
+	(*ChangeOrigin)(nil),    // 18: qgraph.wire.v1.ChangeOrigin
+	(*BatchMember)(nil),     // 19: qgraph.wire.v1.BatchMember
+	(*Commit)(nil),          // 20: qgraph.wire.v1.Commit
+	(*Failure)(nil),         // 21: qgraph.wire.v1.Failure
+	(*Endpoint)(nil),        // 22: qgraph.wire.v1.Endpoint
+	(*WriteIndexing)(nil),   // 23: qgraph.wire.v1.WriteIndexing
+	(*CallRecord)(nil),      // 24: qgraph.wire.v1.CallRecord
+	(*CatalogMismatch)(nil), // 25: qgraph.wire.v1.CatalogMismatch
+	(*UniqueViolation)(nil), // 26: qgraph.wire.v1.UniqueViolation
 }
 var file_qgraph_wire_v1_transaction_proto_depIdxs = []int32{
 	2,  // 0: qgraph.wire.v1.Content.refs:type_name -> qgraph.wire.v1.Ref
-	14, // 1: qgraph.wire.v1.Write.ref_edits:type_name -> qgraph.wire.v1.RefEdit
-	22, // 2: qgraph.wire.v1.Write.indexing:type_name -> qgraph.wire.v1.WriteIndexing
-	8,  // 3: qgraph.wire.v1.Write.relocation:type_name -> qgraph.wire.v1.Relocation
-	9,  // 4: qgraph.wire.v1.Relocation.counters:type_name -> qgraph.wire.v1.Counter
-	9,  // 5: qgraph.wire.v1.StoredObject.counters:type_name -> qgraph.wire.v1.Counter
-	10, // 6: qgraph.wire.v1.StoredObject.placement:type_name -> qgraph.wire.v1.Placement
+	15, // 1: qgraph.wire.v1.Write.ref_edits:type_name -> qgraph.wire.v1.RefEdit
+	23, // 2: qgraph.wire.v1.Write.indexing:type_name -> qgraph.wire.v1.WriteIndexing
+	9,  // 3: qgraph.wire.v1.Write.relocation:type_name -> qgraph.wire.v1.Relocation
+	10, // 4: qgraph.wire.v1.Relocation.counters:type_name -> qgraph.wire.v1.Counter
+	10, // 5: qgraph.wire.v1.StoredObject.counters:type_name -> qgraph.wire.v1.Counter
+	11, // 6: qgraph.wire.v1.StoredObject.placement:type_name -> qgraph.wire.v1.Placement
 	4,  // 7: qgraph.wire.v1.Redirect.read:type_name -> qgraph.wire.v1.Read
 	2,  // 8: qgraph.wire.v1.RefEdit.ref:type_name -> qgraph.wire.v1.Ref
 	4,  // 9: qgraph.wire.v1.Part.reads:type_name -> qgraph.wire.v1.Read
-	7,  // 10: qgraph.wire.v1.Part.writes:type_name -> qgraph.wire.v1.Write
-	15, // 11: qgraph.wire.v1.Part.adds:type_name -> qgraph.wire.v1.Add
+	8,  // 10: qgraph.wire.v1.Part.writes:type_name -> qgraph.wire.v1.Write
+	16, // 11: qgraph.wire.v1.Part.adds:type_name -> qgraph.wire.v1.Add
 	5,  // 12: qgraph.wire.v1.Part.ranges:type_name -> qgraph.wire.v1.RangeRead
-	23, // 13: qgraph.wire.v1.Part.calls:type_name -> qgraph.wire.v1.CallRecord
-	18, // 14: qgraph.wire.v1.ChangeOrigin.members:type_name -> qgraph.wire.v1.BatchMember
-	7,  // 15: qgraph.wire.v1.BatchMember.writes:type_name -> qgraph.wire.v1.Write
-	15, // 16: qgraph.wire.v1.BatchMember.adds:type_name -> qgraph.wire.v1.Add
-	16, // 17: qgraph.wire.v1.Commit.parts:type_name -> qgraph.wire.v1.Part
-	11, // 18: qgraph.wire.v1.Commit.group_changes:type_name -> qgraph.wire.v1.GroupChange
-	18, // 19: qgraph.wire.v1.Commit.members:type_name -> qgraph.wire.v1.BatchMember
+	24, // 13: qgraph.wire.v1.Part.calls:type_name -> qgraph.wire.v1.CallRecord
+	19, // 14: qgraph.wire.v1.ChangeOrigin.members:type_name -> qgraph.wire.v1.BatchMember
+	8,  // 15: qgraph.wire.v1.BatchMember.writes:type_name -> qgraph.wire.v1.Write
+	16, // 16: qgraph.wire.v1.BatchMember.adds:type_name -> qgraph.wire.v1.Add
+	17, // 17: qgraph.wire.v1.Commit.parts:type_name -> qgraph.wire.v1.Part
+	12, // 18: qgraph.wire.v1.Commit.group_changes:type_name -> qgraph.wire.v1.GroupChange
+	19, // 19: qgraph.wire.v1.Commit.members:type_name -> qgraph.wire.v1.BatchMember
 	0,  // 20: qgraph.wire.v1.Failure.code:type_name -> qgraph.wire.v1.Code
 	3,  // 21: qgraph.wire.v1.Failure.items:type_name -> qgraph.wire.v1.Item
-	13, // 22: qgraph.wire.v1.Failure.redirects:type_name -> qgraph.wire.v1.Redirect
-	24, // 23: qgraph.wire.v1.Failure.catalog_mismatch:type_name -> qgraph.wire.v1.CatalogMismatch
-	25, // 24: qgraph.wire.v1.Failure.unique_violation:type_name -> qgraph.wire.v1.UniqueViolation
-	21, // 25: qgraph.wire.v1.Failure.unreachable_replicas:type_name -> qgraph.wire.v1.Endpoint
+	14, // 22: qgraph.wire.v1.Failure.redirects:type_name -> qgraph.wire.v1.Redirect
+	25, // 23: qgraph.wire.v1.Failure.catalog_mismatch:type_name -> qgraph.wire.v1.CatalogMismatch
+	26, // 24: qgraph.wire.v1.Failure.unique_violation:type_name -> qgraph.wire.v1.UniqueViolation
+	22, // 25: qgraph.wire.v1.Failure.unreachable_replicas:type_name -> qgraph.wire.v1.Endpoint
 	26, // [26:26] is the sub-list for method output_type
 	26, // [26:26] is the sub-list for method input_type
 	26, // [26:26] is the sub-list for extension type_name
@@ -2290,18 +2365,18 @@ func file_qgraph_wire_v1_transaction_proto_init() {
 	}
 	file_qgraph_wire_v1_call_proto_init()
 	file_qgraph_wire_v1_index_proto_init()
-	file_qgraph_wire_v1_transaction_proto_msgTypes[7].OneofWrappers = []any{}
-	file_qgraph_wire_v1_transaction_proto_msgTypes[14].OneofWrappers = []any{}
+	file_qgraph_wire_v1_transaction_proto_msgTypes[8].OneofWrappers = []any{}
 	file_qgraph_wire_v1_transaction_proto_msgTypes[15].OneofWrappers = []any{}
-	file_qgraph_wire_v1_transaction_proto_msgTypes[18].OneofWrappers = []any{}
+	file_qgraph_wire_v1_transaction_proto_msgTypes[16].OneofWrappers = []any{}
 	file_qgraph_wire_v1_transaction_proto_msgTypes[19].OneofWrappers = []any{}
+	file_qgraph_wire_v1_transaction_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qgraph_wire_v1_transaction_proto_rawDesc), len(file_qgraph_wire_v1_transaction_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

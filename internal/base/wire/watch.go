@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -12,6 +13,8 @@ const (
 	MaxWatchTargets = 10_000
 	// MaxLiveQueryBytes is the most that the keys and bodies of a live query's members add up to.
 	MaxLiveQueryBytes = 16 << 20
+	// MaxWatchedEntries is the most entries that a live query counts.
+	MaxWatchedEntries = 100_000
 	// MaxWatchedCounters is the most counter names that one watch has.
 	MaxWatchedCounters = 16
 	// WatchWindow is how far a watch's frames may run ahead of the position that its client has
@@ -47,13 +50,27 @@ func (c *checker) checkWatchTargets(keys, prefixes []string) {
 	}
 }
 
+// GetSelectedRange returns the range of q in either role, or nil. q may be nil.
+func (q *LiveQuery) GetSelectedRange() *Query { return cmp.Or(q.GetRange(), q.GetRootRange()) }
+
+// GetMaxWatchedResults returns the most results that a watch of the range q, which may be nil, has.
+func (q *Query) GetMaxWatchedResults() int {
+	if q.GetCountsOnly() {
+		return MaxWatchedEntries
+	}
+	return MaxWatchTargets
+}
+
 func (c *checker) checkLiveQuery(query *LiveQuery) {
-	c.require(len(query.Roots)+len(query.Prefixes) > 0 != (query.Range != nil), "live query needs exactly one of: roots and prefixes, a range")
-	if selected := query.Range; selected != nil {
+	selected := query.GetSelectedRange()
+	c.require(len(query.Roots)+len(query.Prefixes) > 0 != (selected != nil) && (query.Range == nil || query.RootRange == nil),
+		"live query needs exactly one of: roots and prefixes, a range")
+	if selected != nil {
 		c.checkQuery(selected)
-		c.checkLimit("limit of a watched range", int(min(selected.Limit, math.MaxInt32)), MaxWatchTargets)
-		c.require(query.Limit == 0, "live query has a limit besides that of its range")
-		c.require(!selected.CountsOnly && !selected.OmitsObjects, "a watched range cannot be only counted, or have only keys")
+		c.checkLimit("limit of a watched range", int(min(selected.Limit, math.MaxInt32)), selected.GetMaxWatchedResults())
+		c.require(query.Limit == 0 || query.RootRange != nil, "live query has a limit besides that of its range")
+		c.require(!selected.OmitsObjects, "a watched range cannot have only keys")
+		c.require(!selected.CountsOnly || query.RootRange == nil && len(query.Counters) == 0, "a watch of a count or a sum has no traversal and no counters")
 	}
 	c.checkWatchTargets(query.Roots, query.Prefixes)
 	c.checkLimit("limit of a live query", int(query.Limit), MaxWatchTargets)

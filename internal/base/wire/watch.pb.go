@@ -184,10 +184,11 @@ type LiveQuery struct {
 	Roots         []string               `protobuf:"bytes,1,rep,name=roots,proto3" json:"roots,omitempty"`
 	Labels        []string               `protobuf:"bytes,2,rep,name=labels,proto3" json:"labels,omitempty"` // of the references to follow; empty: all
 	Depth         uint32                 `protobuf:"varint,3,opt,name=depth,proto3" json:"depth,omitempty"`
-	Limit         uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`      // the most members; 0: more than MaxWatchTargets is a failure
-	Prefixes      []string               `protobuf:"bytes,5,rep,name=prefixes,proto3" json:"prefixes,omitempty"` // each contains a whole {tag}
-	Counters      []string               `protobuf:"bytes,6,rep,name=counters,proto3" json:"counters,omitempty"` // the counters to watch on every member
-	Range         *Query                 `protobuf:"bytes,7,opt,name=range,proto3" json:"range,omitempty"`       // of an index or a tag; instead of roots, prefixes and limit
+	Limit         uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`                         // the most members; 0: more than MaxWatchTargets is a failure
+	Prefixes      []string               `protobuf:"bytes,5,rep,name=prefixes,proto3" json:"prefixes,omitempty"`                    // each contains a whole {tag}
+	Counters      []string               `protobuf:"bytes,6,rep,name=counters,proto3" json:"counters,omitempty"`                    // the counters to watch on every member
+	Range         *Query                 `protobuf:"bytes,7,opt,name=range,proto3" json:"range,omitempty"`                          // of an index or a tag; instead of roots, prefixes and limit. With counts_only, there are no members.
+	RootRange     *Query                 `protobuf:"bytes,8,opt,name=root_range,json=rootRange,proto3" json:"root_range,omitempty"` // the same, but its objects stand for roots
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -271,6 +272,13 @@ func (x *LiveQuery) GetRange() *Query {
 	return nil
 }
 
+func (x *LiveQuery) GetRootRange() *Query {
+	if x != nil {
+		return x.RootRange
+	}
+	return nil
+}
+
 // WatchFrame has the latest changes of watched keys. They override what the client has read.
 type WatchFrame struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -288,6 +296,7 @@ type WatchFrame struct {
 	// Only for a live query:
 	Members       *MemberEdit `protobuf:"bytes,6,opt,name=members,proto3" json:"members,omitempty"` // set in the first consistent frame, and in each one whose members differ from the last
 	Failure       *Failure    `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"` // the watch has ended
+	Totals        *Totals     `protobuf:"bytes,10,opt,name=totals,proto3" json:"totals,omitempty"`  // in each consistent frame of a range with counts_only
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -381,6 +390,13 @@ func (x *WatchFrame) GetMembers() *MemberEdit {
 func (x *WatchFrame) GetFailure() *Failure {
 	if x != nil {
 		return x.Failure
+	}
+	return nil
+}
+
+func (x *WatchFrame) GetTotals() *Totals {
+	if x != nil {
+		return x.Totals
 	}
 	return nil
 }
@@ -996,7 +1012,7 @@ const file_qgraph_wire_v1_watch_proto_rawDesc = "" +
 	"\x04held\x18\b \x01(\v2\x1b.qgraph.wire.v1.HeldObjectsR\x04held\"=\n" +
 	"\vHeldObjects\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x1a\n" +
-	"\bversions\x18\x02 \x03(\x06R\bversions\"\xca\x01\n" +
+	"\bversions\x18\x02 \x03(\x06R\bversions\"\x80\x02\n" +
 	"\tLiveQuery\x12\x14\n" +
 	"\x05roots\x18\x01 \x03(\tR\x05roots\x12\x16\n" +
 	"\x06labels\x18\x02 \x03(\tR\x06labels\x12\x14\n" +
@@ -1004,7 +1020,9 @@ const file_qgraph_wire_v1_watch_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x1a\n" +
 	"\bprefixes\x18\x05 \x03(\tR\bprefixes\x12\x1a\n" +
 	"\bcounters\x18\x06 \x03(\tR\bcounters\x12+\n" +
-	"\x05range\x18\a \x01(\v2\x15.qgraph.wire.v1.QueryR\x05range\"\xe3\x02\n" +
+	"\x05range\x18\a \x01(\v2\x15.qgraph.wire.v1.QueryR\x05range\x124\n" +
+	"\n" +
+	"root_range\x18\b \x01(\v2\x15.qgraph.wire.v1.QueryR\trootRange\"\x93\x03\n" +
 	"\n" +
 	"WatchFrame\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
@@ -1018,7 +1036,9 @@ const file_qgraph_wire_v1_watch_proto_rawDesc = "" +
 	"reloadKeys\x12.\n" +
 	"\x13highest_commit_time\x18\b \x01(\x04R\x11highestCommitTime\x124\n" +
 	"\amembers\x18\x06 \x01(\v2\x1a.qgraph.wire.v1.MemberEditR\amembers\x121\n" +
-	"\afailure\x18\a \x01(\v2\x17.qgraph.wire.v1.FailureR\afailure\";\n" +
+	"\afailure\x18\a \x01(\v2\x17.qgraph.wire.v1.FailureR\afailure\x12.\n" +
+	"\x06totals\x18\n" +
+	" \x01(\v2\x16.qgraph.wire.v1.TotalsR\x06totals\";\n" +
 	"\n" +
 	"MemberEdit\x12-\n" +
 	"\x04runs\x18\x01 \x03(\v2\x19.qgraph.wire.v1.MemberRunR\x04runs\"h\n" +
@@ -1105,27 +1125,30 @@ var file_qgraph_wire_v1_watch_proto_goTypes = []any{
 	(*Query)(nil),             // 11: qgraph.wire.v1.Query
 	(*Item)(nil),              // 12: qgraph.wire.v1.Item
 	(*Failure)(nil),           // 13: qgraph.wire.v1.Failure
-	(*Counter)(nil),           // 14: qgraph.wire.v1.Counter
+	(*Totals)(nil),            // 14: qgraph.wire.v1.Totals
+	(*Counter)(nil),           // 15: qgraph.wire.v1.Counter
 }
 var file_qgraph_wire_v1_watch_proto_depIdxs = []int32{
 	2,  // 0: qgraph.wire.v1.WatchRequest.query:type_name -> qgraph.wire.v1.LiveQuery
 	1,  // 1: qgraph.wire.v1.WatchRequest.held:type_name -> qgraph.wire.v1.HeldObjects
 	11, // 2: qgraph.wire.v1.LiveQuery.range:type_name -> qgraph.wire.v1.Query
-	12, // 3: qgraph.wire.v1.WatchFrame.items:type_name -> qgraph.wire.v1.Item
-	4,  // 4: qgraph.wire.v1.WatchFrame.members:type_name -> qgraph.wire.v1.MemberEdit
-	13, // 5: qgraph.wire.v1.WatchFrame.failure:type_name -> qgraph.wire.v1.Failure
-	5,  // 6: qgraph.wire.v1.MemberEdit.runs:type_name -> qgraph.wire.v1.MemberRun
-	8,  // 7: qgraph.wire.v1.WatchPush.changes:type_name -> qgraph.wire.v1.WatchChange
-	10, // 8: qgraph.wire.v1.WatchPush.locks:type_name -> qgraph.wire.v1.WatchLock
-	12, // 9: qgraph.wire.v1.WatchChange.item:type_name -> qgraph.wire.v1.Item
-	14, // 10: qgraph.wire.v1.WatchChange.counters:type_name -> qgraph.wire.v1.Counter
-	9,  // 11: qgraph.wire.v1.WatchChange.page:type_name -> qgraph.wire.v1.WatchPage
-	8,  // 12: qgraph.wire.v1.WatchPage.later_changes:type_name -> qgraph.wire.v1.WatchChange
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	11, // 3: qgraph.wire.v1.LiveQuery.root_range:type_name -> qgraph.wire.v1.Query
+	12, // 4: qgraph.wire.v1.WatchFrame.items:type_name -> qgraph.wire.v1.Item
+	4,  // 5: qgraph.wire.v1.WatchFrame.members:type_name -> qgraph.wire.v1.MemberEdit
+	13, // 6: qgraph.wire.v1.WatchFrame.failure:type_name -> qgraph.wire.v1.Failure
+	14, // 7: qgraph.wire.v1.WatchFrame.totals:type_name -> qgraph.wire.v1.Totals
+	5,  // 8: qgraph.wire.v1.MemberEdit.runs:type_name -> qgraph.wire.v1.MemberRun
+	8,  // 9: qgraph.wire.v1.WatchPush.changes:type_name -> qgraph.wire.v1.WatchChange
+	10, // 10: qgraph.wire.v1.WatchPush.locks:type_name -> qgraph.wire.v1.WatchLock
+	12, // 11: qgraph.wire.v1.WatchChange.item:type_name -> qgraph.wire.v1.Item
+	15, // 12: qgraph.wire.v1.WatchChange.counters:type_name -> qgraph.wire.v1.Counter
+	9,  // 13: qgraph.wire.v1.WatchChange.page:type_name -> qgraph.wire.v1.WatchPage
+	8,  // 14: qgraph.wire.v1.WatchPage.later_changes:type_name -> qgraph.wire.v1.WatchChange
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_watch_proto_init() }

@@ -29,9 +29,15 @@ type (
 		Objects []Object
 		Cursor  string
 	}
+	Totals struct {
+		Count       int
+		NumberCount int
+		Sum         json.Number
+	}
 )
 
-func sendQuery(operation funcabi.Operation, query *Query) (funcabi.Decoder, error) {
+// sendQuery writes leadingTexts before query.
+func sendQuery(operation funcabi.Operation, query *Query, leadingTexts ...string) (funcabi.Decoder, error) {
 	var values []string
 	for _, value := range append([]any{query.Start, query.End}, query.Equal...) {
 		text, err := json.Marshal(value)
@@ -44,7 +50,7 @@ func sendQuery(operation funcabi.Operation, query *Query) (funcabi.Decoder, erro
 		}
 		values = append(values, string(text))
 	}
-	beginRequest(operation, query.Index, query.RefersTo, query.Prefix, query.Cursor)
+	beginRequest(operation, append(leadingTexts, query.Index, query.RefersTo, query.Prefix, query.Cursor)...)
 	request.WriteInt64(int64(query.Limit))
 	for _, flag := range [...]bool{query.ExcludeStart, query.IncludeEnd, query.Reverse, query.KeysOnly, query.Start != nil, query.End != nil} {
 		request.WriteBool(flag)
@@ -76,4 +82,12 @@ func (*Tx) Count(query Query) (int, error) {
 		return 0, err
 	}
 	return int(response.ReadInt64()), nil
+}
+
+func (*Tx) Sum(query Query, field string) (Totals, error) {
+	response, err := sendQuery(funcabi.OperationSum, &query, field)
+	if err != nil {
+		return Totals{}, err
+	}
+	return Totals{int(response.ReadInt64()), int(response.ReadInt64()), json.Number(response.ReadString())}, nil
 }

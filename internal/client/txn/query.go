@@ -103,17 +103,6 @@ func PrefetchQuery(t *Tx, query Query) (page Page, err error) {
 	}
 }
 
-// Count returns the number of results of query, without reading them.
-func (t *Tx) Count(query Query) (int, error) {
-	encoded, err := EncodeQuery(query)
-	if err != nil {
-		return 0, t.RefuseRead(err)
-	}
-	encoded.CountsOnly = true
-	result, err := t.readQuery(encoded)
-	return int(result.GetCount()), err
-}
-
 // readQuery returns one page, whose ranges join the read set.
 func (t *Tx) readQuery(query *wire.Query) (*wire.QueryResult, error) {
 	if err := t.beginRead(); err != nil {
@@ -253,7 +242,8 @@ func (s *querySet) cloneSet() (cloned querySet) {
 func (s *querySet) applyResults(results []*wire.QueryResult) (hasChanged bool) {
 	for index, answered := range s.list {
 		previous, next := answered.result, results[index]
-		hasChanged = hasChanged || previous.Count != next.Count || previous.Cursor != next.Cursor || !slices.Equal(previous.Keys, next.Keys)
+		hasChanged = hasChanged || previous.Count != next.Count || previous.Cursor != next.Cursor || !slices.Equal(previous.Keys, next.Keys) ||
+			decodeTotals(previous.Totals) != decodeTotals(next.Totals)
 		answered.result = next
 	}
 	return hasChanged

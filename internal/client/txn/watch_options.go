@@ -16,7 +16,7 @@ const (
 	maxWatchInterval     = time.Hour
 )
 
-// WatchOptions selects what a Watcher observes: Keys and Prefixes, a Traversal or a Query. A watch with a Traversal,
+// WatchOptions selects what a Watcher observes: Keys and Prefixes, or a Traversal, a Query or both. A watch with a Traversal,
 // a Query or Counters is a live query.
 type WatchOptions struct {
 	// Keys are the objects to watch. They need not exist.
@@ -25,8 +25,12 @@ type WatchOptions struct {
 	Prefixes []string
 	// Traversal selects the objects that Tx.Traverse would return.
 	Traversal *Traversal
-	// Query selects the objects that Tx.Query would return.
+	// Query selects the objects that Tx.Query would return. They are the roots of any Traversal.
 	Query *Query
+	// Count watches only the number of results of Query, in Frame.Totals. It has no Traversal and no Counters.
+	Count bool
+	// Sum, unless it is empty, is Count with the sum of this field, as in Tx.Sum.
+	Sum string
 	// Counters names the counters to watch on every selected object.
 	Counters []string
 	// Interval is the least time between frames. Zero means 25 ms.
@@ -59,13 +63,21 @@ func (o *WatchOptions) encodeQuery() (query *wire.LiveQuery, err error) {
 	switch t := o.Traversal; {
 	case o.Interval < 0 || o.Interval > maxWatchInterval:
 		return nil, fmt.Errorf("%w: WatchOptions.Interval is %s, expected 0 to %s", ErrInvalid, o.Interval, maxWatchInterval)
-	case hasTargets == (t != nil || o.Query != nil) || t != nil && o.Query != nil:
-		return nil, fmt.Errorf("%w: a watch needs exactly one of: keys and prefixes, a traversal, a query", ErrInvalid)
-	case o.Query != nil:
+	case hasTargets == (t != nil || o.Query != nil) || t != nil && len(t.Roots) > 0 && o.Query != nil:
+		return nil, fmt.Errorf("%w: a watch needs exactly one of: keys and prefixes, a traversal with roots, a query", ErrInvalid)
+	case (o.Count || o.Sum != "") && (o.Query == nil || t != nil || len(o.Counters) > 0):
+		return nil, fmt.Errorf("%w: a watch of a count or a sum needs a query, and has no traversal and no counters", ErrInvalid)
+	case t == nil && o.Query != nil:
 		query.Range, err = EncodeQuery(*o.Query)
-	case t != nil && (len(t.Roots) == 0 || t.Depth < 0 || t.Limit < 0):
+		if err == nil {
+			query.Range.CountsOnly, query.Range.SummedField = o.Count || o.Sum != "", o.Sum
+		}
+	case t != nil && (len(t.Roots) == 0 && o.Query == nil || t.Depth < 0 || t.Limit < 0):
 		return nil, fmt.Errorf("%w: the watched traversal has %d roots, depth %d and limit %d", ErrInvalid, len(t.Roots), t.Depth, t.Limit)
 	case t != nil:
+		if o.Query != nil {
+			query.RootRange, err = EncodeQuery(*o.Query)
+		}
 		query.Roots, query.Labels = slices.Clone(t.Roots), sortDistinct(t.Labels)
 		query.Depth, query.Limit = uint32(min(t.Depth, wire.MaxWatchTargets)), uint32(min(t.Limit, math.MaxInt32))
 	}

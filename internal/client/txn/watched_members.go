@@ -21,6 +21,9 @@ type watchedMembers struct {
 	delivered     map[string]*deliveredMember
 	deliveryCount uint64
 	counterNames  []string
+
+	totals          *Totals // as of the last frame; nil unless the query counts
+	deliveredTotals Totals
 }
 
 type deliveredMember struct {
@@ -46,6 +49,9 @@ func (m *watchedMembers) applyFrame(frame *wire.WatchFrame) error {
 	for _, item := range frame.Items {
 		m.staged[itemName{item.Key, item.Counter}] = item
 	}
+	if frame.Totals != nil {
+		m.totals = new(decodeTotals(frame.Totals))
+	}
 	if frame.Members != nil {
 		if m.keys, m.areKeysEdited = frame.Members.Apply(m.keys); !m.areKeysEdited {
 			return errBadMemberEdit
@@ -60,6 +66,10 @@ func (m *watchedMembers) takeChanges() (frame Frame, isChanged bool, err error) 
 	frame.Initial = m.deliveredKeys == nil
 	if isChanged = frame.Initial || m.areKeysEdited && !slices.Equal(m.keys, m.deliveredKeys); isChanged {
 		frame.Removed, frame.MembersChanged = m.deliverKeys(), true
+	}
+	if m.totals != nil {
+		isChanged = isChanged || *m.totals != m.deliveredTotals
+		frame.Totals, m.deliveredTotals = new(*m.totals), *m.totals
 	}
 	for name, item := range m.staged {
 		member := m.delivered[name.key]

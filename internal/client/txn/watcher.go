@@ -51,6 +51,8 @@ type Frame struct {
 	MembersChanged bool
 	// Removed are the keys that have left Members, in key order.
 	Removed []string
+	// Totals is nil unless the watch has Count or Sum. With only Count, its other fields are empty.
+	Totals *Totals
 }
 
 // Counter is the value of one counter of an object.

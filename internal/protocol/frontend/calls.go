@@ -208,7 +208,7 @@ func (g *callGroup) takeItems(c *call, response *wire.ShardResponse) {
 	// The copy keeps the responses to all other calls off the heap.
 	g.takeResponse(&c.request, &wire.ShardResponse{
 		Items: response.Items, Redirects: response.Redirects, Range: response.Range, Truncated: response.Truncated,
-		ItemCount: response.ItemCount, View: response.View,
+		ItemCount: response.ItemCount, Totals: response.Totals, View: response.View,
 	})
 }
 

@@ -18,6 +18,10 @@ const (
 
 // runQuery scans the query's range, reads the objects of its page and, if the client asks for that, makes both consistent.
 func (rs *readService) runQuery(op *operation, request *wire.QueryRequest) {
+	if request.Query.SummedField != "" && !rs.process.Layout.HasVersion(wire.Version3) {
+		op.finish(&wire.Response{Failure: wire.NewFailure(wire.Code_CODE_INVALID, "a sum needs every server to be upgraded")})
+		return
+	}
 	rs.catalogs.compileQuery(op.session, request.Query, func(plan *query.Plan, failure *wire.Failure) {
 		if failure != nil {
 			op.finish(&wire.Response{Failure: failure})

@@ -167,7 +167,7 @@ func (h *Frontend) dispatchRequest(op *operation, request *wire.Request) {
 	case request.GetInstallCatalog() != nil:
 		h.catalogs.installCatalog(op, request.GetInstallCatalog())
 	case request.GetWatch() != nil:
-		h.fetchWatchedIndex(op, request.GetWatch().Query.Range)
+		h.fetchWatchedIndex(op, request.GetWatch().Query.GetSelectedRange())
 	case request.GetRoutes():
 		h.finish(op, &wire.Response{Routes: h.buildRoutes()})
 	case request.GetSnapshot() != nil:

@@ -52,7 +52,7 @@ func (h *Frontend) newWatchHub(getQueueBytes func(client uint32) int) *watch.Hub
 // answerWatch answers request at once, within the limits of the watches. It returns false if that needs another catalog.
 func (h *Frontend) answerWatch(s *session, request *wire.Request) (isAnswered bool) {
 	answer := func(failure *wire.Failure) { h.sessions.sendResponse(s, request.Id, &wire.Response{Failure: failure}) }
-	selected := request.GetWatch().Query.GetRange()
+	selected := request.GetWatch().Query.GetSelectedRange()
 	if selected == nil {
 		answer(h.Watches.HandleRequest(s.client, request.GetWatch()))
 		return true

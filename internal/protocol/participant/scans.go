@@ -5,8 +5,10 @@ import (
 	"cmp"
 	"errors"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/index"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/rangeset"
+	"github.com/dalmoor-freight/qgraph/internal/base/totals"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/participant/versions"
 	"github.com/dalmoor-freight/qgraph/internal/storage"
@@ -94,10 +96,15 @@ type scanReader struct {
 	firstKey  string // empty if the page has no item
 	lastKey   []byte
 	byteCount int
+	totals    totals.Accumulator // if the scan has a SummedField
 }
 
 func (p *scanReader) readPage(cursor *storage.Cursor) error {
+	p.totals.SummedField = p.scan.SummedField
 	isExhausted, err := cursor.Read(p.addItem)
+	if p.scan.SummedField != 0 {
+		p.response.Totals = p.totals.BuildTotals()
+	}
 	switch response := p.response; {
 	case isExhausted:
 	case p.scan.IsReverse:
@@ -121,6 +128,9 @@ func (p *scanReader) addItem(_ storage.ColumnFamily, key, value []byte) bool {
 		p.firstKey = string(key)
 	}
 	switch p.lastKey = append(p.lastKey[:0], key...); {
+	case scan.SummedField != 0:
+		_, sortKey, _ := index.ParseEntryKey(wire.ViewString(key))
+		p.totals.AddEntry(sortKey)
 	case scan.CountsOnly:
 	case scan.VersionsOnly:
 		p.byteCount += len(key) + len(value) // a page takes as long to read as one with contents

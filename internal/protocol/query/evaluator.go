@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"math"
 	"sort"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/base/index"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/totals"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -115,6 +117,19 @@ func (e *Evaluator) countEntries() int {
 	return min(count, e.Limit)
 }
 
+func (e *Evaluator) sumEntries() *wire.Totals {
+	sum := totals.Accumulator{SummedField: e.SummedField}
+	for _, own := range e.listPage() {
+		sum.AddEntry(own.sortKey)
+	}
+	for _, p := range e.partitions {
+		for _, s := range p.segments {
+			sum.AddTotals(s.totals)
+		}
+	}
+	return sum.BuildTotals()
+}
+
 // PlanScans returns the next round's scans, once those of the previous round have been answered. It returns none
 // if the result is complete.
 func (e *Evaluator) PlanScans() []*wire.ScanRequest {
@@ -163,6 +178,9 @@ func (e *Evaluator) planCountScans() (scans []*wire.ScanRequest) {
 		if scan.CountsOnly = len(e.writtenKeys) == 0 && e.cursorEntry == nil; missingCount < len(scans)*keyspace.MaxKeysPerRead {
 			scan.Limit = e.estimateShare(missingCount, len(scans))
 		}
+		if scan.CountsOnly {
+			scan.SummedField = e.SummedField
+		}
 	}
 	return scans
 }
@@ -184,8 +202,10 @@ func (e *Evaluator) AddPage(scan *wire.ScanRequest, response *wire.ShardResponse
 		return false
 	}
 	delete(e.pendingScans, scan)
-	if pending.partition.recordPage(pending.segment, response.Range); scan.CountsOnly {
-		pending.segment.count = int(response.ItemCount)
+	pending.partition.recordPage(pending.segment, response.Range)
+	counted := totals.Accumulator{SummedField: e.SummedField}
+	if scan.CountsOnly {
+		counted.AddTotals(cmp.Or(response.Totals, &wire.Totals{Count: uint64(response.ItemCount)}))
 	}
 	for _, item := range response.Items {
 		next := e.decodeEntry(pending.partition, item)
@@ -196,10 +216,13 @@ func (e *Evaluator) AddPage(scan *wire.ScanRequest, response *wire.ShardResponse
 		case e.writtenKeys[next.objectKey]:
 		case e.isOnEarlierPage(next):
 		case e.CountsOnly:
-			pending.segment.count++
+			counted.AddEntry(next.sortKey)
 		default:
 			e.entries.ReplaceOrInsert(next)
 		}
+	}
+	if pending.segment.count = counted.Count; e.SummedField != 0 {
+		pending.segment.totals = counted.BuildTotals()
 	}
 	return true
 }
@@ -224,7 +247,7 @@ func (e *Evaluator) ApplyChange(shard uint32, item *wire.Item) (isScanned bool) 
 		}
 		switch changed := e.decodeEntry(p, item); {
 		case e.CountsOnly:
-			s.read, s.count = nil, 0
+			s.read, s.count, s.totals = nil, 0, nil
 		case e.writtenKeys[changed.objectKey]:
 		case item.Absent || e.isOnEarlierPage(changed):
 			e.entries.Delete(changed)
@@ -266,7 +289,9 @@ func (e *Evaluator) BuildResult() *wire.QueryResult {
 	result := &wire.QueryResult{KeyPrefix: e.KeyPrefix}
 	start, end := e.Start, e.End
 	if e.CountsOnly {
-		result.Count = uint64(e.countEntries())
+		if result.Count = uint64(e.countEntries()); e.SummedField != 0 {
+			result.Totals = e.sumEntries()
+		}
 	} else {
 		page := e.listPage()
 		for _, listed := range page {

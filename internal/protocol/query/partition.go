@@ -11,6 +11,7 @@ type segment struct {
 	start, end string
 	read       *wire.RangeRead // nil if it needs a scan
 	count      int             // of its entries, if the query counts
+	totals     *wire.Totals    // of the same, if it also has a sum
 }
 
 // partition is the progress of an Evaluator on one Partition.

@@ -40,6 +40,8 @@ type Plan struct {
 	KeyPrefix string
 	// Limit is the most keys of a page, or the highest count.
 	Limit int
+	// SummedField is the position of the index's field that a count adds up, from 1, or 0.
+	SummedField uint32
 
 	IsReverse, CountsOnly, OmitsObjects bool
 
@@ -123,7 +125,9 @@ func (p *Plan) selectEntries(query *wire.Query) (err error) {
 		equal = []string{string(target)}
 	}
 	p.KeyPrefix = p.Index.Definition.Prefix
-	p.Start, p.End, err = p.Index.EncodeRange(equal, query)
+	if p.Start, p.End, err = p.Index.EncodeRange(equal, query); err == nil && query.SummedField != "" {
+		p.SummedField, err = p.Index.FindSummedField(query.SummedField)
+	}
 	for _, prefix := range p.Index.ListPartitionPrefixes(equal...) {
 		p.Partitions = append(p.Partitions, Partition{keyspace.FindShard(prefix, p.shardCount), prefix})
 	}

@@ -127,7 +127,7 @@ func (h *Hub) continueUpdate(w *watcher) {
 	}
 	frame := &wire.WatchFrame{Items: u.items[start:c.sentCount]}
 	if c.sentAt = h.Process.Now; c.sentCount == len(u.items) {
-		frame.Members, frame.Consistent = u.edit, true
+		frame.Members, frame.Totals, frame.Consistent = u.edit, u.totals, true
 		size += u.edit.SizeVT()
 		c.revision, c.list, c.sending = u.revision, u.list, nil
 		h.dropHeldObjects(w)

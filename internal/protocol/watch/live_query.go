@@ -69,9 +69,10 @@ type liveQuery struct {
 	table        *queryTable
 	name         queryName
 	definition   *wire.LiveQuery
-	plan         *query.Plan   // of definition.Range, or nil
+	plan         *query.Plan   // of the definition's range, or nil
 	filter       *MemberFilter // or nil
 	limit        int
+	rangeLimit   int // of the results of plan
 	zeroCounters []int64
 	watchers     []*watcher
 	// failure ends the query.
@@ -126,7 +127,9 @@ func (h *Hub) openQuery(definition *wire.LiveQuery, plan *query.Plan, filter *Me
 	}
 	q := &liveQuery{table: &h.queries, name: name, definition: new(wire.LiveQuery), plan: plan, filter: filter}
 	wire.MustDecode(encoded, q.definition) // does not pin the network buffer
-	q.limit = cmp.Or(int(definition.Limit), int(definition.Range.GetLimit()), wire.MaxWatchTargets+1)
+	selected := definition.GetSelectedRange()
+	q.limit = cmp.Or(int(definition.Limit), selected.GetMaxWatchedResults()+1)
+	q.rangeLimit = min(cmp.Or(int(selected.GetLimit()), q.limit), q.limit)
 	q.zeroCounters = make([]int64, len(definition.Counters))
 	q.addCopyBytes(size)
 	h.queries.byName[name] = q
@@ -243,7 +246,7 @@ func (q *liveQuery) tryCut(h *Hub) bool {
 	if q.needsSelection || q.frontier < q.cut || !q.checkResultSize(h) {
 		return false
 	}
-	q.result.publish(q.members, q.cut)
+	q.result.publish(q.members, q.getSelectedTotals(), q.cut)
 	q.heldSince, q.isChanged = 0, false
 	q.dropSpareCopies(h)
 	return true

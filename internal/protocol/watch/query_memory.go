@@ -79,6 +79,8 @@ func (q *liveQuery) checkResultSize(h *Hub) bool {
 	}
 	if max(len(q.members), len(q.memberSources)) > wire.MaxWatchTargets {
 		q.fail(h, wire.NewFailure(wire.Code_CODE_TOO_LARGE, "the live query selects more than %d objects; give it a limit", wire.MaxWatchTargets))
+	} else if q.getSelectedTotals().GetCount() > wire.MaxWatchedEntries {
+		q.fail(h, wire.NewFailure(wire.Code_CODE_TOO_LARGE, "the live query counts more than %d entries; narrow its range, or give a count a limit", wire.MaxWatchedEntries))
 	} else if resultBytes > wire.MaxLiveQueryBytes {
 		q.fail(h, wire.NewFailure(wire.Code_CODE_TOO_LARGE, "the live query's objects have %d bytes, over the limit of %d", resultBytes, wire.MaxLiveQueryBytes))
 	}

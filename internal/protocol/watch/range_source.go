@@ -87,11 +87,16 @@ func (s *rangeSource) dropPage() {
 }
 
 func (s *rangeSource) replaceEntries(start, end int, replacements ...rangeEntry) {
+	totals := s.query.totals
 	for _, entry := range s.entries[start:end] {
-		s.query.addCopyBytes(-entry.measure())
+		if s.query.addCopyBytes(-entry.measure()); totals != nil {
+			totals.ofEntries.RemoveEntry(entry.key[s.sortKeyOffset:])
+		}
 	}
 	for _, entry := range replacements {
-		s.query.addCopyBytes(entry.measure())
+		if s.query.addCopyBytes(entry.measure()); totals != nil {
+			totals.ofEntries.AddEntry(entry.key[s.sortKeyOffset:])
+		}
 	}
 	s.entries = slices.Replace(s.entries, start, end, replacements...)
 }
@@ -181,7 +186,9 @@ func (s *rangeSource) newEntry(c *change) rangeEntry {
 		return rangeEntry{item.Key, item.Key, &objectCopy{objectState: objectState{item: item}}}
 	}
 	key := strings.Clone(c.Item.Key)
-	if s.sortKeyOffset == 0 {
+	if s.query.totals != nil {
+		return rangeEntry{key: key}
+	} else if s.sortKeyOffset == 0 {
 		return rangeEntry{key: key, objectKey: key}
 	}
 	return rangeEntry{key: key, objectKey: strings.Clone(index.DecodeEntryContent(c.Item.Content))}

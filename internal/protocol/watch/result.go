@@ -23,7 +23,8 @@ type result struct {
 	revision uint64 // 0 before the first cut
 	members  []*objectCopy
 	list     *memberList
-	updates  []*update // to revision
+	totals   *wire.Totals // nil unless the query counts
+	updates  []*update    // to revision
 }
 
 // memberList is immutable.
@@ -35,15 +36,17 @@ type update struct {
 	items                  []*wire.Item
 	list                   *memberList
 	edit                   *wire.MemberEdit // nil if list is that of baseRevision
+	totals                 *wire.Totals
 }
 
-func (r *result) publish(members []*objectCopy, cut uint64) {
+func (r *result) publish(members []*objectCopy, totals *wire.Totals, cut uint64) {
 	next := r.revision + 1
 	isChanged := r.revision == 0 || !slices.Equal(members, r.members)
 	if isChanged {
 		r.members = slices.Clone(members)
 		r.setKeys()
 	}
+	isChanged, r.totals = isChanged || !areTotalsEqual(totals, r.totals), totals
 	for _, member := range members {
 		p := &member.published
 		isNew := p.item == nil || p.memberRevision != r.revision
@@ -67,12 +70,16 @@ func isSameVersion(a, b *wire.Item) bool {
 	return a.Absent == b.Absent && (a.Absent || a.Version == b.Version)
 }
 
-func (r *result) setKeys() {
-	keys := make([]string, len(r.members))
-	for i, member := range r.members {
+func listKeys(members []*objectCopy) []string {
+	keys := make([]string, len(members))
+	for i, member := range members {
 		keys[i] = member.item.Key
 	}
-	if r.list == nil || !slices.Equal(keys, r.list.keys) {
+	return keys
+}
+
+func (r *result) setKeys() {
+	if keys := listKeys(r.members); r.list == nil || !slices.Equal(keys, r.list.keys) {
 		r.list = &memberList{keys}
 	}
 }
@@ -84,7 +91,7 @@ func (r *result) findUpdate(baseRevision uint64, baseList *memberList, counterNa
 			return u
 		}
 	}
-	u := &update{baseRevision: baseRevision, revision: r.revision, list: r.list}
+	u := &update{baseRevision: baseRevision, revision: r.revision, list: r.list, totals: r.totals}
 	if baseList != r.list {
 		u.edit = wire.NewMemberEdit(baseList.keys, r.list.keys)
 	}

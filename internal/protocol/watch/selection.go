@@ -32,11 +32,24 @@ type selector struct {
 	memberSources  []*keySource
 	selection      uint64 // counts the calls of selectMembers
 	needsSelection bool
+
+	totals *rangeTotals // nil unless the query counts
+}
+
+func (s *selector) getSelectedTotals() *wire.Totals {
+	if s.totals == nil {
+		return nil
+	}
+	return s.totals.selected
 }
 
 func (q *liveQuery) openSources(h *Hub) {
 	q.sourcesByKey, q.needsSelection = map[string]*keySource{}, true
-	q.usesKeySources = q.plan == nil || q.plan.Index != nil || q.hasCounters()
+	q.usesKeySources = q.plan == nil || q.plan.Index != nil || q.hasCounters() || q.plan.CountsOnly || q.definition.RootRange != nil
+	if q.plan != nil && q.plan.CountsOnly {
+		q.totals = new(rangeTotals)
+		q.totals.ofEntries.SummedField = q.plan.SummedField
+	}
 	for _, prefix := range q.definition.Prefixes {
 		bounds := rangeBounds{keyRange: keyRange{prefix, keyspace.FindPrefixEnd(prefix)}}
 		q.ranges = append(q.ranges, h.openRangeSource(q, prefix, bounds, q.limit))
@@ -53,8 +66,8 @@ func (q *liveQuery) openPartition(h *Hub, partition query.Partition) *rangeSourc
 	if q.plan.Index != nil {
 		prefix = strings.ToValidUTF8(keyspace.FindCommonPrefix(keys.start, keys.end), "") // its last character may be incomplete
 	}
-	meanCount := float64(q.limit) / float64(len(q.plan.Partitions)) // entries are spread at random
-	expectedCount := min(int(meanCount+3*math.Sqrt(meanCount))+1, q.limit)
+	meanCount := float64(q.rangeLimit) / float64(len(q.plan.Partitions)) // entries are spread at random
+	expectedCount := min(int(meanCount+3*math.Sqrt(meanCount))+1, q.rangeLimit)
 	return h.openRangeSource(q, prefix, rangeBounds{keys, len(partition.Prefix), q.plan.IsReverse}, expectedCount)
 }
 
@@ -80,9 +93,15 @@ func (q *liveQuery) selectMembers(h *Hub) {
 	clear(q.memberSources)
 	q.members, q.memberSources, q.needsSelection = q.members[:0], q.memberSources[:0], false
 	q.selection++
-	q.selectTraversal(h)
-	if q.plan != nil {
-		q.selectEntries(h, q.ranges)
+	switch {
+	case q.totals != nil:
+		q.totals.selectTotals(h, q.ranges, q.rangeLimit)
+	case q.plan == nil:
+		q.selectTraversal(h, q.definition.Roots)
+	default:
+		if q.selectEntries(h, q.ranges); q.definition.RootRange != nil && !q.needsSelection {
+			q.selectTraversal(h, listKeys(q.members))
+		}
 	}
 	for i := range q.definition.Prefixes {
 		q.selectEntries(h, q.ranges[i:i+1])
@@ -92,8 +111,8 @@ func (q *liveQuery) selectMembers(h *Hub) {
 	}
 }
 
-func (q *liveQuery) selectTraversal(h *Hub) {
-	walk := view.NewWalk(q.definition.Roots, q.definition.Labels, q.definition.Depth, q.limit)
+func (q *liveQuery) selectTraversal(h *Hub, roots []string) {
+	walk := view.NewWalk(roots, q.definition.Labels, q.definition.Depth, q.limit)
 	for i := 0; i < len(walk.Nodes); i++ {
 		if s := q.addKey(h, walk.Nodes[i].Key); s != nil {
 			walk.ExpandNode(walk.Nodes[i], s.item.Content)
@@ -106,7 +125,7 @@ func (q *liveQuery) selectEntries(h *Hub, sources []*rangeSource) {
 	for _, s := range sources {
 		s.usedCount = 0
 	}
-	for len(q.members) < q.limit && !q.needsSelection {
+	for len(q.members) < q.rangeLimit && !q.needsSelection {
 		s := findNextSource(sources)
 		if s == nil {
 			return

@@ -84,7 +84,7 @@ func (g *Gateway) register(mux *http.ServeMux) {
 	handler := g.requireCredential(g.admission.limitRequests(parseMaxQueueDelay(graphHandler)))
 	mux.Handle(path, handler)
 	mux.Handle(qgraphv1.GraphServiceWatchProcedure, g.requireCredential(g.limitWatchRequests(graphHandler)))
-	for _, method := range []string{"Get", "Scan", "Query", "Count", "Traverse", "Commit", "Call", "Resolve", "CreateIndex", "ListIndexes", "DropIndex"} {
+	for _, method := range []string{"Get", "Scan", "Query", "Count", "Sum", "Traverse", "Commit", "Call", "Resolve", "CreateIndex", "ListIndexes", "DropIndex"} {
 		mux.Handle("POST /v1/"+strings.ToLower(method), rewriteToProcedure(path+method, handler))
 	}
 	g.registerChanges(mux, options)

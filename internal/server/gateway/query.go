@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/structpb"
 
 	qgraphv1 "github.com/dalmoor-freight/qgraph/api/v1"
@@ -27,6 +28,25 @@ func (s service) Count(ctx context.Context, request *qgraphv1.QueryRequest) (*qg
 		count, err := countResults(tx, request)
 		return &qgraphv1.CountResponse{Count: count}, err
 	})
+}
+
+func (s service) Sum(ctx context.Context, request *qgraphv1.SumRequest) (*qgraphv1.Totals, error) {
+	return runView(ctx, s, request.Query.GetBackground(), func(tx *txn.Tx, _ epoch) (*qgraphv1.Totals, error) {
+		return sumResults(tx, request.Query, request.Field)
+	})
+}
+
+func sumResults(tx *txn.Tx, request *qgraphv1.QueryRequest, field string) (*qgraphv1.Totals, error) {
+	query, err := convertQuery(request)
+	if err != nil {
+		return nil, err
+	}
+	totals, err := tx.Sum(query, field)
+	return convertTotals(totals), err
+}
+
+func convertTotals(totals txn.Totals) *qgraphv1.Totals {
+	return &qgraphv1.Totals{Count: uint64(totals.Count), NumberCount: uint64(totals.NumberCount), Sum: totals.Sum.String()}
 }
 
 func queryPage(tx *txn.Tx, request *qgraphv1.QueryRequest) (page txn.Page, err error) {
@@ -69,8 +89,11 @@ func evaluateQueryCondition(tx *txn.Tx, versions epoch, condition *qgraphv1.Quer
 	case *qgraphv1.QueryCondition_Count:
 		count, err := countResults(tx, condition.Request)
 		return count == expected.Count, err
+	case *qgraphv1.QueryCondition_Sum:
+		totals, err := sumResults(tx, condition.Request, expected.Sum.GetField())
+		return proto.Equal(totals, expected.Sum.GetTotals()), err
 	}
-	return false, fmt.Errorf("%w: the query condition has neither version nor count", txn.ErrInvalid)
+	return false, fmt.Errorf("%w: the query condition has none of version, count and sum", txn.ErrInvalid)
 }
 
 // convertQuery accepts nil.

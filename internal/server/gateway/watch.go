@@ -76,7 +76,7 @@ func (g *Gateway) runWatcher(
 
 func convertWatchRequest(request *qgraphv1.WatchRequest) (options txn.WatchOptions, err error) {
 	options = txn.WatchOptions{
-		Keys: request.Keys, Prefixes: request.Prefixes, Counters: request.Counters,
+		Keys: request.Keys, Prefixes: request.Prefixes, Counters: request.Counters, Count: request.Count, Sum: request.Sum,
 		Interval: time.Duration(request.IntervalMs) * time.Millisecond,
 	}
 	if t := request.Traversal; t != nil {
@@ -95,6 +95,9 @@ func (e epoch) convertFrame(frame txn.Frame) *qgraphv1.WatchResponse {
 	}
 	if frame.MembersChanged {
 		response.Members = frame.Members
+	}
+	if frame.Totals != nil {
+		response.Totals = convertTotals(*frame.Totals)
 	}
 	for _, counter := range frame.Counters {
 		response.Counters = append(response.Counters, &qgraphv1.Counter{Key: counter.Key, Counter: counter.Name, Value: counter.Value})

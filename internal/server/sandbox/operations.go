@@ -35,6 +35,13 @@ func (r *run) executeOperation(
 		count, err := tx.Count(decodeQuery(request))
 		response.WriteInt64(int64(count))
 		return err
+	case funcabi.OperationSum:
+		field := request.ReadString()
+		totals, err := tx.Sum(decodeQuery(request), field)
+		response.WriteInt64(int64(totals.Count))
+		response.WriteInt64(int64(totals.NumberCount))
+		response.WriteString(totals.Sum.String())
+		return err
 	default:
 		return executeKeyOperation(tx, operation, request, response)
 	}

@@ -36,7 +36,7 @@ func (w *Worker) NewLiveQueryAudit(precedingCommit wire.AttemptID) *LiveQueryAud
 	} else {
 		drawElement(r, a.drawTraversal, a.drawTraversal, a.drawTargets, a.drawRange)(r)
 	}
-	if len(a.query.Counters) == 0 && r.drawBool(0.5) {
+	if len(a.query.Counters) == 0 && !a.Options.Count && r.drawBool(0.5) {
 		a.drawCounters(r)
 	}
 	w.load.liveQueries = append(w.load.liveQueries, a)
@@ -50,9 +50,13 @@ func (a *LiveQueryAudit) drawCounters(r random) {
 	}
 }
 
+func drawRootlessTraversal(r random) model.Traverse {
+	return model.Traverse{Label: drawElement[uint8](r, 0, 0, 2), Depth: r.IntN(4), Limit: drawElement(r, 0, 0, 2, 5)}
+}
+
 func (a *LiveQueryAudit) drawTraversal(r random) {
 	c := a.worker.load.codec
-	read := model.Traverse{Label: drawElement[uint8](r, 0, 0, 2), Depth: r.IntN(4), Limit: drawElement(r, 0, 0, 2, 5)}
+	read := drawRootlessTraversal(r)
 	for range 1 + r.IntN(3) {
 		read.Roots = append(read.Roots, drawElement(r, c.listKeys()...))
 	}
@@ -97,6 +101,18 @@ func (a *LiveQueryAudit) drawRange(r random) {
 	}
 	query.Reverse, query.Limit = r.drawBool(0.4), drawElement(r, 0, 1, 1, 2, 3)
 	read.IsReverse, read.GetRank, read.Description = query.Reverse, l.codec.getRank, fmt.Sprintf("%.40v", query)
+	switch r.IntN(5) {
+	case 0:
+		a.query.Traversal = new(drawRootlessTraversal(r))
+		a.Options.Traversal = new(l.codec.encodeTraversal(*a.query.Traversal))
+		l.countEvent("live_query_roots")
+	case 1:
+		if summand := l.findSummand(query); summand != nil && r.drawBool(0.7) {
+			query.Limit, read.GetSummand, a.Options.Sum = 0, summand, summedFields[query.Index]
+		}
+		read.Counts, read.Limit, a.Options.Count = true, query.Limit, true
+		l.countEvent("live_totals")
+	}
 	a.query.Reads, a.query.Limit, a.Options.Query = []model.Operation{read}, query.Limit, &query
 }
 
@@ -131,6 +147,9 @@ func (a *LiveQueryAudit) ApplyFrame(frame txn.Frame) {
 	}
 	if len(a.members) != len(frame.Members) || len(a.members) != len(a.copies) {
 		c.failf("a live query has the members %.40q, but its frames have left the objects %v", frame.Members, slices.Sorted(maps.Keys(a.copies)))
+	}
+	if frame.Totals != nil {
+		a.members = append(a.members, model.NewTotalsMember(c.packTotals(*frame.Totals)))
 	}
 	a.query.Frames = append(a.query.Frames, model.LiveFrame{Time: l.config.GetTime(), Members: a.members})
 	l.countEvent("live_frames")

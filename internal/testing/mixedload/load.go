@@ -143,7 +143,8 @@ func ListCounters() (names []string) {
 		names = append(names, counterPrefix+result.name)
 	}
 	return append(names, counterPrefix+"replayed", counterPrefix+"resolved", counterPrefix+"index_read",
-		counterPrefix+"called", counterPrefix+"resolved_call", counterPrefix+"live_frames", counterPrefix+"live_removals", counterPrefix+"live_index_queries")
+		counterPrefix+"called", counterPrefix+"resolved_call", counterPrefix+"live_frames", counterPrefix+"live_removals", counterPrefix+"live_index_queries",
+		counterPrefix+"index_sums", counterPrefix+"live_totals", counterPrefix+"live_query_roots")
 }
 
 type random struct{ *rand.Rand }

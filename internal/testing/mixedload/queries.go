@@ -63,6 +63,9 @@ func (r *run) runQuery(query txn.Query, operation model.Query) (err error) {
 	query.Reverse, query.KeysOnly, query.Limit = r.random.drawBool(0.4), r.random.drawBool(0.3), drawElement(r.random, 0, 0, 1, 1, 2, 3)
 	operation.IsReverse, operation.KeysOnly, operation.Limit = query.Reverse, query.KeysOnly, query.Limit
 	operation.Counts = r.random.drawBool(0.25)
+	if operation.Counts && query.Limit == 0 {
+		operation.GetSummand = r.load.findSummand(query)
+	}
 	readsNextPage := r.random.drawBool(0.3)
 	if query.Cursor, err = r.readPage(query, operation); err == nil && query.Cursor != "" && readsNextPage {
 		operation.SkippedCount = query.Limit
@@ -75,7 +78,13 @@ func (r *run) readPage(query txn.Query, operation model.Query) (cursor string, e
 	isFirstRead := r.isView && len(r.Steps) == 0
 	var page txn.Page
 	var count int
-	if operation.Counts {
+	if operation.GetSummand != nil {
+		var totals txn.Totals
+		if totals, err = r.tx.Sum(query, summedFields[query.Index]); err == nil {
+			count = int(r.load.codec.packTotals(totals))
+			r.load.countEvent("index_sums")
+		}
+	} else if operation.Counts {
 		count, err = r.tx.Count(query)
 	} else {
 		page, err = r.tx.Query(query)

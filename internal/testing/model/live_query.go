@@ -12,6 +12,8 @@ type LiveQuery struct {
 	Reads []Operation
 	// Limit is the most members, or 0.
 	Limit int
+	// Traversal, unless it is nil, starts at those members. Its results are the members instead.
+	Traversal *Traverse
 	// Counters are the watched ones. The others are 0 in every Member.
 	Counters []int
 	// MinMicrosecond is that of a commit that the first frame must include.
@@ -24,6 +26,9 @@ type LiveFrame struct {
 	Time    time.Duration
 	Members []Member
 }
+
+// NewTotalsMember returns the only member of a LiveQuery whose Query counts.
+func NewTotalsMember(totals int64) Member { return Member{Counters: [CounterCount]int64{totals}} }
 
 // Member is an object in the result of a LiveQuery.
 type Member struct {
@@ -39,17 +44,32 @@ func (m Member) Equal(other Member) bool {
 }
 
 // Evaluate returns the result of q on objects, which is indexed by Key.
-func (q *LiveQuery) Evaluate(objects []Object) (members []Member) {
+func (q *LiveQuery) Evaluate(objects []Object) []Member {
+	e := &execution{effects: effects{state: state{objects: objects}}}
+	if counted, isQuery := q.Reads[0].(Query); isQuery && counted.Counts {
+		return []Member{NewTotalsMember(counted.apply(e).Counter)}
+	}
+	members := q.listMembers(e, q.Reads, q.Limit)
+	if q.Traversal == nil {
+		return members
+	}
+	traversal := *q.Traversal
+	for _, root := range members {
+		traversal.Roots = append(traversal.Roots, root.Key)
+	}
+	return q.listMembers(e, []Operation{traversal}, 0)
+}
+
+func (q *LiveQuery) listMembers(e *execution, reads []Operation, limit int) (members []Member) {
 	var listed KeySet
-	e := execution{effects: effects{state: state{objects: objects}}}
-	for _, read := range q.Reads {
-		for _, copied := range read.apply(&e).Copies {
-			if listed.Contains(copied.Key) || q.Limit > 0 && len(members) == q.Limit {
+	for _, read := range reads {
+		for _, copied := range read.apply(e).Copies {
+			if listed.Contains(copied.Key) || limit > 0 && len(members) == limit {
 				continue
 			}
 			member := Member{Copy: copied}
 			for _, counter := range q.Counters {
-				member.Counters[counter] = objects[copied.Key].Counters[counter]
+				member.Counters[counter] = e.objects[copied.Key].Counters[counter]
 			}
 			listed.Add(copied.Key)
 			members = append(members, member)

@@ -12,6 +12,8 @@ type Query struct {
 	Range       KeySet
 	// ListPositions returns the position of each of an object's entries in the range. If it is nil, each has one.
 	ListPositions func(Body) []int
+	// GetSummand, unless it is nil, makes a count return the sum of its results for the entries' objects.
+	GetSummand func(Body) int64
 	// GetRank orders the keys.
 	GetRank func(Key) int
 	// SkippedCount entries belong to an earlier page. A Limit of 0 means all others.
@@ -43,6 +45,8 @@ func (o Query) apply(e *execution) (result Result) {
 	entries = entries[min(o.SkippedCount, len(entries)):]
 	for _, listed := range entries[:min(cmp.Or(o.Limit, len(entries)), len(entries))] {
 		switch {
+		case o.Counts && o.GetSummand != nil:
+			result.Counter += o.GetSummand(e.objects[listed.key].Body)
 		case o.Counts:
 			result.Counter++
 		case o.KeysOnly:

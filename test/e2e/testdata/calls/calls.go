@@ -71,6 +71,11 @@ var functions = map[string]func(tx *qgraph.Tx, key string) (any, error){
 		}
 		return fmt.Sprintf("%v %s %d", page.Keys, page.Objects[1].Value, count), nil
 	},
+	"sum-emails": func(tx *qgraph.Tx, key string) (any, error) {
+		err := tx.Put(key, []byte(`{"email":0.5}`))
+		totals, sumErr := tx.Sum(qgraph.Query{Index: "email"}, "email")
+		return totals, errors.Join(err, sumErr, tx.Delete(key))
+	},
 	"get-largest-result": func(*qgraph.Tx, string) (any, error) {
 		return strings.Repeat("\xff", function.MaxResultBytes), nil
 	},

@@ -4,7 +4,7 @@
 
 import type { GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
 import { fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
-import type { Part, Write } from "./transaction_pb.js";
+import type { Part, Totals, Write } from "./transaction_pb.js";
 import { file_qgraph_wire_v1_transaction } from "./transaction_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file qgraph/wire/v1/query.proto.
  */
 export const file_qgraph_wire_v1_query: GenFile = /*@__PURE__*/
-  fileDesc("ChpxZ3JhcGgvd2lyZS92MS9xdWVyeS5wcm90bxIOcWdyYXBoLndpcmUudjEi8QEKBVF1ZXJ5Eg0KBWluZGV4GAEgASgJEhEKCXJlZmVyc190bxgCIAEoCRINCgVlcXVhbBgDIAMoCRIOCgZwcmVmaXgYBCABKAkSDQoFc3RhcnQYBSABKAkSCwoDZW5kGAYgASgJEhYKDmV4Y2x1ZGVzX3N0YXJ0GAcgASgIEhQKDGluY2x1ZGVzX2VuZBgIIAEoCBISCgppc19yZXZlcnNlGAkgASgIEg4KBmN1cnNvchgKIAEoCRINCgVsaW1pdBgLIAEoBBITCgtjb3VudHNfb25seRgMIAEoCBIVCg1vbWl0c19vYmplY3RzGA0gASgIIogBCgxRdWVyeVJlcXVlc3QSJAoFcXVlcnkYASABKAsyFS5xZ3JhcGgud2lyZS52MS5RdWVyeRIlCgZ3cml0ZXMYAiADKAsyFS5xZ3JhcGgud2lyZS52MS5Xcml0ZRIWCg5wcmVmZXJzX2F0b21pYxgDIAEoCBITCgt0cmFuc2FjdGlvbhgEIAEoBiJzCgtRdWVyeVJlc3VsdBIMCgRrZXlzGAEgAygJEg4KBmN1cnNvchgCIAEoCRINCgVjb3VudBgDIAEoBBIjCgVwYXJ0cxgEIAMoCzIULnFncmFwaC53aXJlLnYxLlBhcnQSEgoKa2V5X3ByZWZpeBgFIAEoCUI2WjRnaXRodWIuY29tL2RhbG1vb3ItZnJlaWdodC9xZ3JhcGgvaW50ZXJuYWwvYmFzZS93aXJlYgZwcm90bzM", [file_qgraph_wire_v1_transaction]);
+  fileDesc("ChpxZ3JhcGgvd2lyZS92MS9xdWVyeS5wcm90bxIOcWdyYXBoLndpcmUudjEihwIKBVF1ZXJ5Eg0KBWluZGV4GAEgASgJEhEKCXJlZmVyc190bxgCIAEoCRINCgVlcXVhbBgDIAMoCRIOCgZwcmVmaXgYBCABKAkSDQoFc3RhcnQYBSABKAkSCwoDZW5kGAYgASgJEhYKDmV4Y2x1ZGVzX3N0YXJ0GAcgASgIEhQKDGluY2x1ZGVzX2VuZBgIIAEoCBISCgppc19yZXZlcnNlGAkgASgIEg4KBmN1cnNvchgKIAEoCRINCgVsaW1pdBgLIAEoBBITCgtjb3VudHNfb25seRgMIAEoCBIVCg1vbWl0c19vYmplY3RzGA0gASgIEhQKDHN1bW1lZF9maWVsZBgOIAEoCSKIAQoMUXVlcnlSZXF1ZXN0EiQKBXF1ZXJ5GAEgASgLMhUucWdyYXBoLndpcmUudjEuUXVlcnkSJQoGd3JpdGVzGAIgAygLMhUucWdyYXBoLndpcmUudjEuV3JpdGUSFgoOcHJlZmVyc19hdG9taWMYAyABKAgSEwoLdHJhbnNhY3Rpb24YBCABKAYimwEKC1F1ZXJ5UmVzdWx0EgwKBGtleXMYASADKAkSDgoGY3Vyc29yGAIgASgJEg0KBWNvdW50GAMgASgEEiMKBXBhcnRzGAQgAygLMhQucWdyYXBoLndpcmUudjEuUGFydBISCgprZXlfcHJlZml4GAUgASgJEiYKBnRvdGFscxgGIAEoCzIWLnFncmFwaC53aXJlLnYxLlRvdGFsc0I2WjRnaXRodWIuY29tL2RhbG1vb3ItZnJlaWdodC9xZ3JhcGgvaW50ZXJuYWwvYmFzZS93aXJlYgZwcm90bzM", [file_qgraph_wire_v1_transaction]);
 
 /**
  * Query selects a range of an index, of an object's referrers or, without either, of the keys. Package qgraph
@@ -91,6 +91,13 @@ export type Query = Message<"qgraph.wire.v1.Query"> & {
    * @generated from field: bool omits_objects = 13;
    */
   omitsObjects: boolean;
+
+  /**
+   * with counts_only: a field of the index, whose numbers are added up
+   *
+   * @generated from field: string summed_field = 14;
+   */
+  summedField: string;
 };
 
 /**
@@ -176,6 +183,13 @@ export type QueryResult = Message<"qgraph.wire.v1.QueryResult"> & {
    * @generated from field: string key_prefix = 5;
    */
   keyPrefix: string;
+
+  /**
+   * for summed_field
+   *
+   * @generated from field: qgraph.wire.v1.Totals totals = 6;
+   */
+  totals?: Totals | undefined;
 };
 
 /**

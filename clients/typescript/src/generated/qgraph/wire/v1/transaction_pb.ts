@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file qgraph/wire/v1/transaction.proto.
  */
 export const file_qgraph_wire_v1_transaction: GenFile = /*@__PURE__*/
-  fileDesc("CiBxZ3JhcGgvd2lyZS92MS90cmFuc2FjdGlvbi5wcm90bxIOcWdyYXBoLndpcmUudjEiOwoHQ29udGVudBINCgV2YWx1ZRgBIAEoDBIhCgRyZWZzGAIgAygLMhMucWdyYXBoLndpcmUudjEuUmVmIiEKA1JlZhINCgVsYWJlbBgBIAEoCRILCgNrZXkYAiABKAki0QEKBEl0ZW0SCwoDa2V5GAEgASgJEg8KB2NvdW50ZXIYAiABKAkSDwoHdmVyc2lvbhgDIAEoBBIOCgZhYnNlbnQYBCABKAgSDwoHY29udGVudBgFIAEoDBIVCg1jb3VudGVyX3ZhbHVlGAYgASgSEg0KBWNsb2NrGAcgASgMEhIKCnJlYWRfaW5kZXgYCCABKAQSCwoDaG90GAkgASgIEhoKEnNwZWN1bGF0aXZlX2JhbGxvdBgKIAEoBhIQCghsb2NhdGlvbhgMIAEoDUoECAsQDCJhCgRSZWFkEgsKA2tleRgBIAEoCRIPCgdjb3VudGVyGAIgASgJEg8KB3ZlcnNpb24YAyABKAQSDgoGYWJzZW50GAQgASgIEhoKEnNwZWN1bGF0aXZlX2JhbGxvdBgFIAEoBiJlCglSYW5nZVJlYWQSDQoFc3RhcnQYASABKAkSCwoDZW5kGAIgASgJEhQKDGxlYWRlcl9pbmRleBgDIAEoBBIUCgxjaGFuZ2VfY291bnQYBCABKAQSEAoIaXNfcXVlcnkYFCABKAgiggIKC1NjYW5SZXF1ZXN0Eg0KBXNoYXJkGAEgASgNEg0KBXN0YXJ0GAIgASgJEgsKA2VuZBgDIAEoCRIXCg9jYXRhbG9nX3ZlcnNpb24YMiABKAQSDQoFbGltaXQYBCABKA0SEgoKdGltZW91dF9tcxgFIAEoDRITCgt0cmFuc2FjdGlvbhgGIAEoBhIeChZ0aHJvdWdoX3Nlc3Npb25fc2VydmVyGAcgASgIEhIKCmlzX3JldmVyc2UYFCABKAgSFwoPbGlzdHNfZGlyZWN0b3J5GBUgASgIEhMKC2NvdW50c19vbmx5GBYgASgIEhUKDXZlcnNpb25zX29ubHkYFyABKAgi7QEKBVdyaXRlEgsKA2tleRgBIAEoCRIPCgdjb250ZW50GAIgASgMEg4KBmRlbGV0ZRgDIAEoCBIWCg5jbGVhcl9jb3VudGVycxgEIAEoCBIqCglyZWZfZWRpdHMYBSADKAsyFy5xZ3JhcGgud2lyZS52MS5SZWZFZGl0Ei8KCGluZGV4aW5nGDIgASgLMh0ucWdyYXBoLndpcmUudjEuV3JpdGVJbmRleGluZxIRCglwbGFjZW1lbnQYBiABKAwSLgoKcmVsb2NhdGlvbhgHIAEoCzIaLnFncmFwaC53aXJlLnYxLlJlbG9jYXRpb24ifgoKUmVsb2NhdGlvbhITCgZ0YXJnZXQYASABKA1IAIgBARIPCgd2ZXJzaW9uGAIgASgEEikKCGNvdW50ZXJzGAMgAygLMhcucWdyYXBoLndpcmUudjEuQ291bnRlchIUCgxpc19yZWNyZWF0ZWQYBCABKAhCCQoHX3RhcmdldCI3CgdDb3VudGVyEgwKBG5hbWUYASABKAkSDQoFdmFsdWUYAiABKBISDwoHdmVyc2lvbhgDIAEoBCJfCglQbGFjZW1lbnQSDQoFZ3JvdXAYASABKAYSEwoLaXNfZGVjbGFyZWQYAiABKAgSFgoOcHJldmlvdXNfZ3JvdXAYAyABKAcSFgoOcmV2ZXJzYWxfY291bnQYBCABKA0iZAoLR3JvdXBDaGFuZ2USCwoDa2V5GAEgASgJEg0KBWdyb3VwGAIgASgGEhMKC2lzX2RlY2xhcmVkGAMgASgIEhIKCmlzX2luaXRpYWwYBCABKAgSEAoIaXNfZXhhY3QYBSABKAgiiQEKDFN0b3JlZE9iamVjdBIPCgd2ZXJzaW9uGAEgASgEEg8KB2NvbnRlbnQYAiABKAwSKQoIY291bnRlcnMYAyADKAsyFy5xZ3JhcGgud2lyZS52MS5Db3VudGVyEiwKCXBsYWNlbWVudBgEIAEoCzIZLnFncmFwaC53aXJlLnYxLlBsYWNlbWVudCI9CghSZWRpcmVjdBIiCgRyZWFkGAEgASgLMhQucWdyYXBoLndpcmUudjEuUmVhZBINCgVzaGFyZBgCIAEoDSI7CgdSZWZFZGl0EiAKA3JlZhgBIAEoCzITLnFncmFwaC53aXJlLnYxLlJlZhIOCgZyZW1vdmUYAiABKAgiZgoDQWRkEgsKA2tleRgBIAEoCRIPCgdjb3VudGVyGAIgASgJEg0KBWRlbHRhGAMgASgSEhAKA21pbhgEIAEoEkgAiAEBEhAKA21heBgFIAEoEkgBiAEBQgYKBF9taW5CBgoEX21heCKaAgoEUGFydBINCgVzaGFyZBgBIAEoDRIjCgVyZWFkcxgCIAMoCzIULnFncmFwaC53aXJlLnYxLlJlYWQSJQoGd3JpdGVzGAMgAygLMhUucWdyYXBoLndpcmUudjEuV3JpdGUSIQoEYWRkcxgEIAMoCzITLnFncmFwaC53aXJlLnYxLkFkZBIpCgZyYW5nZXMYBSADKAsyGS5xZ3JhcGgud2lyZS52MS5SYW5nZVJlYWQSKQoFY2FsbHMYDiADKAsyGi5xZ3JhcGgud2lyZS52MS5DYWxsUmVjb3JkEhsKDm1lYXN1cmVkX2J5dGVzGAYgASgESACIAQESDgoGb3JpZ2luGA0gASgMQhEKD19tZWFzdXJlZF9ieXRlcyKwAQoMQ2hhbmdlT3JpZ2luEhQKDHdhbGxfdGltZV91cxgBIAEoAxIRCglwcmluY2lwYWwYAiABKAkSLAoHbWVtYmVycxgDIAMoCzIbLnFncmFwaC53aXJlLnYxLkJhdGNoTWVtYmVyEhUKDWlzX2luZGV4X29ubHkYBCABKAgSGAoQb3RoZXJfa2V5X2hhc2hlcxgFIAEoDBIYChBsaXN0c19vdGhlcl9rZXlzGAYgASgIImoKC0JhdGNoTWVtYmVyEhEKCXByaW5jaXBhbBgBIAEoCRIlCgZ3cml0ZXMYAiADKAsyFS5xZ3JhcGgud2lyZS52MS5Xcml0ZRIhCgRhZGRzGAMgAygLMhMucWdyYXBoLndpcmUudjEuQWRkItsECgZDb21taXQSFAoMYXR0ZW1wdF90aW1lGAEgASgEEhUKDWF0dGVtcHRfbm9uY2UYAiABKAYSFgoOYXR0ZW1wdF9zZWNyZXQYCyABKAYSEwoLdHJhbnNhY3Rpb24YAyABKAYSEAoIcHJpb3JpdHkYBCABKAQSEwoLcmV0cnlfY291bnQYBSABKA0SIwoFcGFydHMYBiADKAsyFC5xZ3JhcGgud2lyZS52MS5QYXJ0EhoKEmJhY2tncm91bmRfY29zdF91cxh4IAEoDRIWCg5pc19tYWludGVuYW5jZRgoIAEoCBIRCglpc19kaXJlY3QYByABKAgSGQoRaGFzX2Fkdmlzb3J5X2xvY2sYbiABKAgSFQoNbG9ja19wcmlvcml0eRhvIAEoBBITCgtza2lwc19jYWNoZRgIIAEoCBIyCg1ncm91cF9jaGFuZ2VzGAkgAygLMhsucWdyYXBoLndpcmUudjEuR3JvdXBDaGFuZ2USFwoPY2F0YWxvZ192ZXJzaW9uGDIgASgEEhAKCGlzX2JhdGNoGDMgASgIEhwKD3JldGFpbmluZ19zaGFyZBgKIAEoDUgAiAEBEi0KB21lbWJlcnMYqgEgAygLMhsucWdyYXBoLndpcmUudjEuQmF0Y2hNZW1iZXISFgoNb21pdHNfbWVtYmVycxirASABKAgSEgoJcHJpbmNpcGFsGKwBIAEoCRIZChByZXR1cm5zX3ZlcnNpb25zGI0BIAEoCBIWCg1jb250ZW5kZWRfa2V5GI4BIAEoCUISChBfcmV0YWluaW5nX3NoYXJkIu0ECgdGYWlsdXJlEiIKBGNvZGUYASABKA4yFC5xZ3JhcGgud2lyZS52MS5Db2RlEg8KB21lc3NhZ2UYAiABKAkSIwoFaXRlbXMYAyADKAsyFC5xZ3JhcGgud2lyZS52MS5JdGVtEhIKCnN0YWxlX2tleXMYBCADKAkSCwoDa2V5GFAgASgJEg8KB2NvdW50ZXIYUSABKAkSEQoJcXVldWVfa2V5GG8gASgJEhIKCm5lZWRzX2xvY2sYbiABKAgSKwoJcmVkaXJlY3RzGAUgAygLMhgucWdyYXBoLndpcmUudjEuUmVkaXJlY3QSGQoRaGFzX3dyb25nX2VudHJpZXMYMiABKAgSOQoQY2F0YWxvZ19taXNtYXRjaBgzIAEoCzIfLnFncmFwaC53aXJlLnYxLkNhdGFsb2dNaXNtYXRjaBI5ChB1bmlxdWVfdmlvbGF0aW9uGDQgASgLMh8ucWdyYXBoLndpcmUudjEuVW5pcXVlVmlvbGF0aW9uEjYKFHVucmVhY2hhYmxlX3JlcGxpY2FzGAYgAygLMhgucWdyYXBoLndpcmUudjEuRW5kcG9pbnQSHwoRdW5hdmFpbGFibGVfc2hhcmQYqwEgASgNSACIAQESFwoPaXNfdG90YWxfb3V0YWdlGBEgASgIEhwKE3JlZnVzZWRfY2FsbF9ub25jZXMYjAEgAygGEhQKDGlzX3NhdHVyYXRlZBgPIAEoCBIeChVjb25jZXJuc19vbmx5X3Jlc3VsdHMYqgEgASgIEhUKDWlzX3F1ZXVlX2Z1bGwYECABKAhCFAoSX3VuYXZhaWxhYmxlX3NoYXJkIjEKCEVuZHBvaW50Eg8KB2FkZHJlc3MYASABKAkSFAoMaHR0cF9hZGRyZXNzGAIgASgJKowDCgRDb2RlEhQKEENPREVfVU5TUEVDSUZJRUQQABIOCgpDT0RFX1NUQUxFEAESDwoLQ09ERV9MT0NLRUQQAhIOCgpDT0RFX1JFVFJZEAMSFQoRQ09ERV9BVFRFTVBUX1RJTUUQBBIOCgpDT0RFX0JPVU5EEAUSEgoOQ09ERV9OT1RfRk9VTkQQBhIUChBDT0RFX1VOQVZBSUxBQkxFEAcSEwoPQ09ERV9PVkVSTE9BREVEEAgSEgoOQ09ERV9UT09fTEFSR0UQCRIQCgxDT0RFX0lOVkFMSUQQChIaChZDT0RFX1BFUk1JU1NJT05fREVOSUVEEAsSEQoNQ09ERV9JTl9ET1VCVBAMEhgKFENPREVfT1VUQ09NRV9FWFBJUkVEEA0SEwoPQ09ERV9OT1RfTEVBREVSEA4SHwobQ09ERV9JREVNUE9URU5DWV9LRVlfUkVVU0VEEA8SGQoVQ09ERV9VTklRVUVfVklPTEFUSU9OEDISFwoTQ09ERV9DVVJTT1JfRVhQSVJFRBAUQjZaNGdpdGh1Yi5jb20vZGFsbW9vci1mcmVpZ2h0L3FncmFwaC9pbnRlcm5hbC9iYXNlL3dpcmViBnByb3RvMw", [file_qgraph_wire_v1_call, file_qgraph_wire_v1_index]);
+  fileDesc("CiBxZ3JhcGgvd2lyZS92MS90cmFuc2FjdGlvbi5wcm90bxIOcWdyYXBoLndpcmUudjEiOwoHQ29udGVudBINCgV2YWx1ZRgBIAEoDBIhCgRyZWZzGAIgAygLMhMucWdyYXBoLndpcmUudjEuUmVmIiEKA1JlZhINCgVsYWJlbBgBIAEoCRILCgNrZXkYAiABKAki0QEKBEl0ZW0SCwoDa2V5GAEgASgJEg8KB2NvdW50ZXIYAiABKAkSDwoHdmVyc2lvbhgDIAEoBBIOCgZhYnNlbnQYBCABKAgSDwoHY29udGVudBgFIAEoDBIVCg1jb3VudGVyX3ZhbHVlGAYgASgSEg0KBWNsb2NrGAcgASgMEhIKCnJlYWRfaW5kZXgYCCABKAQSCwoDaG90GAkgASgIEhoKEnNwZWN1bGF0aXZlX2JhbGxvdBgKIAEoBhIQCghsb2NhdGlvbhgMIAEoDUoECAsQDCJhCgRSZWFkEgsKA2tleRgBIAEoCRIPCgdjb3VudGVyGAIgASgJEg8KB3ZlcnNpb24YAyABKAQSDgoGYWJzZW50GAQgASgIEhoKEnNwZWN1bGF0aXZlX2JhbGxvdBgFIAEoBiJlCglSYW5nZVJlYWQSDQoFc3RhcnQYASABKAkSCwoDZW5kGAIgASgJEhQKDGxlYWRlcl9pbmRleBgDIAEoBBIUCgxjaGFuZ2VfY291bnQYBCABKAQSEAoIaXNfcXVlcnkYFCABKAgimAIKC1NjYW5SZXF1ZXN0Eg0KBXNoYXJkGAEgASgNEg0KBXN0YXJ0GAIgASgJEgsKA2VuZBgDIAEoCRIXCg9jYXRhbG9nX3ZlcnNpb24YMiABKAQSDQoFbGltaXQYBCABKA0SEgoKdGltZW91dF9tcxgFIAEoDRITCgt0cmFuc2FjdGlvbhgGIAEoBhIeChZ0aHJvdWdoX3Nlc3Npb25fc2VydmVyGAcgASgIEhIKCmlzX3JldmVyc2UYFCABKAgSFwoPbGlzdHNfZGlyZWN0b3J5GBUgASgIEhMKC2NvdW50c19vbmx5GBYgASgIEhUKDXZlcnNpb25zX29ubHkYFyABKAgSFAoMc3VtbWVkX2ZpZWxkGBggASgNIjoKBlRvdGFscxINCgVjb3VudBgBIAEoBBIUCgxudW1iZXJfY291bnQYAiABKAQSCwoDc3VtGAMgASgJIu0BCgVXcml0ZRILCgNrZXkYASABKAkSDwoHY29udGVudBgCIAEoDBIOCgZkZWxldGUYAyABKAgSFgoOY2xlYXJfY291bnRlcnMYBCABKAgSKgoJcmVmX2VkaXRzGAUgAygLMhcucWdyYXBoLndpcmUudjEuUmVmRWRpdBIvCghpbmRleGluZxgyIAEoCzIdLnFncmFwaC53aXJlLnYxLldyaXRlSW5kZXhpbmcSEQoJcGxhY2VtZW50GAYgASgMEi4KCnJlbG9jYXRpb24YByABKAsyGi5xZ3JhcGgud2lyZS52MS5SZWxvY2F0aW9uIn4KClJlbG9jYXRpb24SEwoGdGFyZ2V0GAEgASgNSACIAQESDwoHdmVyc2lvbhgCIAEoBBIpCghjb3VudGVycxgDIAMoCzIXLnFncmFwaC53aXJlLnYxLkNvdW50ZXISFAoMaXNfcmVjcmVhdGVkGAQgASgIQgkKB190YXJnZXQiNwoHQ291bnRlchIMCgRuYW1lGAEgASgJEg0KBXZhbHVlGAIgASgSEg8KB3ZlcnNpb24YAyABKAQiXwoJUGxhY2VtZW50Eg0KBWdyb3VwGAEgASgGEhMKC2lzX2RlY2xhcmVkGAIgASgIEhYKDnByZXZpb3VzX2dyb3VwGAMgASgHEhYKDnJldmVyc2FsX2NvdW50GAQgASgNImQKC0dyb3VwQ2hhbmdlEgsKA2tleRgBIAEoCRINCgVncm91cBgCIAEoBhITCgtpc19kZWNsYXJlZBgDIAEoCBISCgppc19pbml0aWFsGAQgASgIEhAKCGlzX2V4YWN0GAUgASgIIokBCgxTdG9yZWRPYmplY3QSDwoHdmVyc2lvbhgBIAEoBBIPCgdjb250ZW50GAIgASgMEikKCGNvdW50ZXJzGAMgAygLMhcucWdyYXBoLndpcmUudjEuQ291bnRlchIsCglwbGFjZW1lbnQYBCABKAsyGS5xZ3JhcGgud2lyZS52MS5QbGFjZW1lbnQiPQoIUmVkaXJlY3QSIgoEcmVhZBgBIAEoCzIULnFncmFwaC53aXJlLnYxLlJlYWQSDQoFc2hhcmQYAiABKA0iOwoHUmVmRWRpdBIgCgNyZWYYASABKAsyEy5xZ3JhcGgud2lyZS52MS5SZWYSDgoGcmVtb3ZlGAIgASgIImYKA0FkZBILCgNrZXkYASABKAkSDwoHY291bnRlchgCIAEoCRINCgVkZWx0YRgDIAEoEhIQCgNtaW4YBCABKBJIAIgBARIQCgNtYXgYBSABKBJIAYgBAUIGCgRfbWluQgYKBF9tYXgimgIKBFBhcnQSDQoFc2hhcmQYASABKA0SIwoFcmVhZHMYAiADKAsyFC5xZ3JhcGgud2lyZS52MS5SZWFkEiUKBndyaXRlcxgDIAMoCzIVLnFncmFwaC53aXJlLnYxLldyaXRlEiEKBGFkZHMYBCADKAsyEy5xZ3JhcGgud2lyZS52MS5BZGQSKQoGcmFuZ2VzGAUgAygLMhkucWdyYXBoLndpcmUudjEuUmFuZ2VSZWFkEikKBWNhbGxzGA4gAygLMhoucWdyYXBoLndpcmUudjEuQ2FsbFJlY29yZBIbCg5tZWFzdXJlZF9ieXRlcxgGIAEoBEgAiAEBEg4KBm9yaWdpbhgNIAEoDEIRCg9fbWVhc3VyZWRfYnl0ZXMisAEKDENoYW5nZU9yaWdpbhIUCgx3YWxsX3RpbWVfdXMYASABKAMSEQoJcHJpbmNpcGFsGAIgASgJEiwKB21lbWJlcnMYAyADKAsyGy5xZ3JhcGgud2lyZS52MS5CYXRjaE1lbWJlchIVCg1pc19pbmRleF9vbmx5GAQgASgIEhgKEG90aGVyX2tleV9oYXNoZXMYBSABKAwSGAoQbGlzdHNfb3RoZXJfa2V5cxgGIAEoCCJqCgtCYXRjaE1lbWJlchIRCglwcmluY2lwYWwYASABKAkSJQoGd3JpdGVzGAIgAygLMhUucWdyYXBoLndpcmUudjEuV3JpdGUSIQoEYWRkcxgDIAMoCzITLnFncmFwaC53aXJlLnYxLkFkZCLbBAoGQ29tbWl0EhQKDGF0dGVtcHRfdGltZRgBIAEoBBIVCg1hdHRlbXB0X25vbmNlGAIgASgGEhYKDmF0dGVtcHRfc2VjcmV0GAsgASgGEhMKC3RyYW5zYWN0aW9uGAMgASgGEhAKCHByaW9yaXR5GAQgASgEEhMKC3JldHJ5X2NvdW50GAUgASgNEiMKBXBhcnRzGAYgAygLMhQucWdyYXBoLndpcmUudjEuUGFydBIaChJiYWNrZ3JvdW5kX2Nvc3RfdXMYeCABKA0SFgoOaXNfbWFpbnRlbmFuY2UYKCABKAgSEQoJaXNfZGlyZWN0GAcgASgIEhkKEWhhc19hZHZpc29yeV9sb2NrGG4gASgIEhUKDWxvY2tfcHJpb3JpdHkYbyABKAQSEwoLc2tpcHNfY2FjaGUYCCABKAgSMgoNZ3JvdXBfY2hhbmdlcxgJIAMoCzIbLnFncmFwaC53aXJlLnYxLkdyb3VwQ2hhbmdlEhcKD2NhdGFsb2dfdmVyc2lvbhgyIAEoBBIQCghpc19iYXRjaBgzIAEoCBIcCg9yZXRhaW5pbmdfc2hhcmQYCiABKA1IAIgBARItCgdtZW1iZXJzGKoBIAMoCzIbLnFncmFwaC53aXJlLnYxLkJhdGNoTWVtYmVyEhYKDW9taXRzX21lbWJlcnMYqwEgASgIEhIKCXByaW5jaXBhbBisASABKAkSGQoQcmV0dXJuc192ZXJzaW9ucxiNASABKAgSFgoNY29udGVuZGVkX2tleRiOASABKAlCEgoQX3JldGFpbmluZ19zaGFyZCLtBAoHRmFpbHVyZRIiCgRjb2RlGAEgASgOMhQucWdyYXBoLndpcmUudjEuQ29kZRIPCgdtZXNzYWdlGAIgASgJEiMKBWl0ZW1zGAMgAygLMhQucWdyYXBoLndpcmUudjEuSXRlbRISCgpzdGFsZV9rZXlzGAQgAygJEgsKA2tleRhQIAEoCRIPCgdjb3VudGVyGFEgASgJEhEKCXF1ZXVlX2tleRhvIAEoCRISCgpuZWVkc19sb2NrGG4gASgIEisKCXJlZGlyZWN0cxgFIAMoCzIYLnFncmFwaC53aXJlLnYxLlJlZGlyZWN0EhkKEWhhc193cm9uZ19lbnRyaWVzGDIgASgIEjkKEGNhdGFsb2dfbWlzbWF0Y2gYMyABKAsyHy5xZ3JhcGgud2lyZS52MS5DYXRhbG9nTWlzbWF0Y2gSOQoQdW5pcXVlX3Zpb2xhdGlvbhg0IAEoCzIfLnFncmFwaC53aXJlLnYxLlVuaXF1ZVZpb2xhdGlvbhI2ChR1bnJlYWNoYWJsZV9yZXBsaWNhcxgGIAMoCzIYLnFncmFwaC53aXJlLnYxLkVuZHBvaW50Eh8KEXVuYXZhaWxhYmxlX3NoYXJkGKsBIAEoDUgAiAEBEhcKD2lzX3RvdGFsX291dGFnZRgRIAEoCBIcChNyZWZ1c2VkX2NhbGxfbm9uY2VzGIwBIAMoBhIUCgxpc19zYXR1cmF0ZWQYDyABKAgSHgoVY29uY2VybnNfb25seV9yZXN1bHRzGKoBIAEoCBIVCg1pc19xdWV1ZV9mdWxsGBAgASgIQhQKEl91bmF2YWlsYWJsZV9zaGFyZCIxCghFbmRwb2ludBIPCgdhZGRyZXNzGAEgASgJEhQKDGh0dHBfYWRkcmVzcxgCIAEoCSqMAwoEQ29kZRIUChBDT0RFX1VOU1BFQ0lGSUVEEAASDgoKQ09ERV9TVEFMRRABEg8KC0NPREVfTE9DS0VEEAISDgoKQ09ERV9SRVRSWRADEhUKEUNPREVfQVRURU1QVF9USU1FEAQSDgoKQ09ERV9CT1VORBAFEhIKDkNPREVfTk9UX0ZPVU5EEAYSFAoQQ09ERV9VTkFWQUlMQUJMRRAHEhMKD0NPREVfT1ZFUkxPQURFRBAIEhIKDkNPREVfVE9PX0xBUkdFEAkSEAoMQ09ERV9JTlZBTElEEAoSGgoWQ09ERV9QRVJNSVNTSU9OX0RFTklFRBALEhEKDUNPREVfSU5fRE9VQlQQDBIYChRDT0RFX09VVENPTUVfRVhQSVJFRBANEhMKD0NPREVfTk9UX0xFQURFUhAOEh8KG0NPREVfSURFTVBPVEVOQ1lfS0VZX1JFVVNFRBAPEhkKFUNPREVfVU5JUVVFX1ZJT0xBVElPThAyEhcKE0NPREVfQ1VSU09SX0VYUElSRUQQFEI2WjRnaXRodWIuY29tL2RhbG1vb3ItZnJlaWdodC9xZ3JhcGgvaW50ZXJuYWwvYmFzZS93aXJlYgZwcm90bzM", [file_qgraph_wire_v1_call, file_qgraph_wire_v1_index]);
 
 /**
  * Content is an object's body. Servers store and forward it in encoded form.
@@ -314,6 +314,13 @@ export type ScanRequest = Message<"qgraph.wire.v1.ScanRequest"> & {
    * @generated from field: bool versions_only = 23;
    */
   versionsOnly: boolean;
+
+  /**
+   * with counts_only: asks for ShardResponse.totals of the entries' field at this position, from 1
+   *
+   * @generated from field: uint32 summed_field = 24;
+   */
+  summedField: number;
 };
 
 /**
@@ -322,6 +329,39 @@ export type ScanRequest = Message<"qgraph.wire.v1.ScanRequest"> & {
  */
 export const ScanRequestSchema: GenMessage<ScanRequest> = /*@__PURE__*/
   messageDesc(file_qgraph_wire_v1_transaction, 5);
+
+/**
+ * Totals summarizes index entries.
+ *
+ * @generated from message qgraph.wire.v1.Totals
+ */
+export type Totals = Message<"qgraph.wire.v1.Totals"> & {
+  /**
+   * @generated from field: uint64 count = 1;
+   */
+  count: bigint;
+
+  /**
+   * of the entries whose summed field is a number
+   *
+   * @generated from field: uint64 number_count = 2;
+   */
+  numberCount: bigint;
+
+  /**
+   * of those numbers, as an exact decimal; empty if no field is summed
+   *
+   * @generated from field: string sum = 3;
+   */
+  sum: string;
+};
+
+/**
+ * Describes the message qgraph.wire.v1.Totals.
+ * Use `create(TotalsSchema)` to create a new message.
+ */
+export const TotalsSchema: GenMessage<Totals> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_transaction, 6);
 
 /**
  * Write replaces, edits or deletes an object's body. A transaction has one Write per key.
@@ -385,7 +425,7 @@ export type Write = Message<"qgraph.wire.v1.Write"> & {
  * Use `create(WriteSchema)` to create a new message.
  */
 export const WriteSchema: GenMessage<Write> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_transaction, 6);
+  messageDesc(file_qgraph_wire_v1_transaction, 7);
 
 /**
  * Relocation marks a write that moves an object, or changes its forwarding record (P1). With delete it
@@ -428,7 +468,7 @@ export type Relocation = Message<"qgraph.wire.v1.Relocation"> & {
  * Use `create(RelocationSchema)` to create a new message.
  */
 export const RelocationSchema: GenMessage<Relocation> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_transaction, 7);
+  messageDesc(file_qgraph_wire_v1_transaction, 8);
 
 /**
  * @generated from message qgraph.wire.v1.Counter
@@ -455,7 +495,7 @@ export type Counter = Message<"qgraph.wire.v1.Counter"> & {
  * Use `create(CounterSchema)` to create a new message.
  */
 export const CounterSchema: GenMessage<Counter> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_transaction, 8);
+  messageDesc(file_qgraph_wire_v1_transaction, 9);
 
 /**
  * Placement is stored with the body of an object that has a group.
@@ -497,7 +537,7 @@ export type Placement = Message<"qgraph.wire.v1.Placement"> & {
  * Use `create(PlacementSchema)` to create a new message.
  */
 export const PlacementSchema: GenMessage<Placement> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_transaction, 9);
+  messageDesc(file_qgraph_wire_v1_transaction, 10);
 
 /**
  * GroupChange moves an object, after the transaction's write of it. With group 0 and is_declared, an object that
@@ -546,7 +586,7 @@ export type GroupChange = Message<"qgraph.wire.v1.GroupChange"> & {
  * Use `create(GroupChangeSchema)` to create a new message.
  */
 export const GroupChangeSchema: GenMessage<GroupChange> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_transaction, 10);
+  messageDesc(file_qgraph_wire_v1_transaction, 11);
 
 /**
  * StoredObject is all that a move carries.
@@ -580,7 +620,7 @@ export type StoredObject = Message<"qgraph.wire.v1.StoredObject"> & {
  * Use `create(StoredObjectSchema)` to create a new message.
  */
 export const StoredObjectSchema: GenMessage<StoredObject> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_transaction, 11);
+  messageDesc(file_qgraph_wire_v1_transaction, 12);
 
 /**
  * Redirect names the shard to ask for an object: that of its forwarding record, or its directory.
@@ -606,7 +646,7 @@ export type Redirect = Message<"qgraph.wire.v1.Redirect"> & {
  * Use `create(RedirectSchema)` to create a new message.
  */
 export const RedirectSchema: GenMessage<Redirect> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_transaction, 12);
+  messageDesc(file_qgraph_wire_v1_transaction, 13);
 
 /**
  * @generated from message qgraph.wire.v1.RefEdit
@@ -628,7 +668,7 @@ export type RefEdit = Message<"qgraph.wire.v1.RefEdit"> & {
  * Use `create(RefEditSchema)` to create a new message.
  */
 export const RefEditSchema: GenMessage<RefEdit> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_transaction, 13);
+  messageDesc(file_qgraph_wire_v1_transaction, 14);
 
 /**
  * Add changes a counter if the result lies in [min, max]. A transaction has one Add per counter,
@@ -668,7 +708,7 @@ export type Add = Message<"qgraph.wire.v1.Add"> & {
  * Use `create(AddSchema)` to create a new message.
  */
 export const AddSchema: GenMessage<Add> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_transaction, 14);
+  messageDesc(file_qgraph_wire_v1_transaction, 15);
 
 /**
  * Part is what a transaction does on one shard.
@@ -728,7 +768,7 @@ export type Part = Message<"qgraph.wire.v1.Part"> & {
  * Use `create(PartSchema)` to create a new message.
  */
 export const PartSchema: GenMessage<Part> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_transaction, 15);
+  messageDesc(file_qgraph_wire_v1_transaction, 16);
 
 /**
  * ChangeOrigin tells when and for whom an attempt ran. Only one part of the attempt has more than the time.
@@ -778,7 +818,7 @@ export type ChangeOrigin = Message<"qgraph.wire.v1.ChangeOrigin"> & {
  * Use `create(ChangeOriginSchema)` to create a new message.
  */
 export const ChangeOriginSchema: GenMessage<ChangeOrigin> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_transaction, 16);
+  messageDesc(file_qgraph_wire_v1_transaction, 17);
 
 /**
  * BatchMember is what one of the transactions of an attempt changes.
@@ -813,7 +853,7 @@ export type BatchMember = Message<"qgraph.wire.v1.BatchMember"> & {
  * Use `create(BatchMemberSchema)` to create a new message.
  */
 export const BatchMemberSchema: GenMessage<BatchMember> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_transaction, 17);
+  messageDesc(file_qgraph_wire_v1_transaction, 18);
 
 /**
  * Commit is one attempt to commit a transaction.
@@ -979,7 +1019,7 @@ export type Commit = Message<"qgraph.wire.v1.Commit"> & {
  * Use `create(CommitSchema)` to create a new message.
  */
 export const CommitSchema: GenMessage<Commit> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_transaction, 18);
+  messageDesc(file_qgraph_wire_v1_transaction, 19);
 
 /**
  * @generated from message qgraph.wire.v1.Failure
@@ -1119,7 +1159,7 @@ export type Failure = Message<"qgraph.wire.v1.Failure"> & {
  * Use `create(FailureSchema)` to create a new message.
  */
 export const FailureSchema: GenMessage<Failure> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_transaction, 19);
+  messageDesc(file_qgraph_wire_v1_transaction, 20);
 
 /**
  * Endpoint has the addresses at which a server accepts clients.
@@ -1143,7 +1183,7 @@ export type Endpoint = Message<"qgraph.wire.v1.Endpoint"> & {
  * Use `create(EndpointSchema)` to create a new message.
  */
 export const EndpointSchema: GenMessage<Endpoint> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_transaction, 20);
+  messageDesc(file_qgraph_wire_v1_transaction, 21);
 
 /**
  * @generated from enum qgraph.wire.v1.Code
