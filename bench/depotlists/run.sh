@@ -1,0 +1,33 @@
+#!/bin/bash
+# Times per-depot lists on five local servers, from the root of the repository, after `npm run build` in clients/typescript.
+# Usage: bench/depotlists/run.sh SHIPMENTS_PER_DEPOT. DEPOTS, LISTS, RATE, DURATION, MEMORY and PORT override the defaults.
+set -euo pipefail
+depots=${DEPOTS:-20000} port=${PORT:-7400} directory=$(mktemp -d)
+trap 'kill $(jobs -p); wait; rm -r "$directory"' EXIT
+go build -o "$directory" ./cmd/qgraph
+go -C bench build -o "$directory" ./depotlists
+address=$(seq -s, -f '127.0.0.1:%g' "$port" 2 $((port + 8))) url=http://127.0.0.1:$((port + 1))
+qgraph() { "$directory/qgraph" "$@" --address "$address"; }
+depotlists() {
+  "$directory/depotlists" -address "$address" -url "$url" -command "$directory/qgraph" -depots "$depots" -shipments "$shipments" \
+    -rate "${RATE:-5000}" -duration "${DURATION:-10s}" "$@"
+}
+time_step() {
+  local start=$SECONDS
+  "${@:2}" >"$directory/step.log" 2>&1 || { cat "$directory/step.log"; exit 1; }
+  echo "$1: $((SECONDS - start)) s"
+}
+import_input() { depotlists input | qgraph import --group-field depot; }
+create_index() { qgraph index create "$@" --prefix shipment/; }
+shipments=$1
+
+"$directory/qgraph" dev --servers 5 --base-port "$port" --server-memory "${MEMORY:-4GiB}" --data-dir "$directory/data" >"$directory/dev.log" &
+until grep -q '^ready' "$directory/dev.log"; do kill -0 $!; sleep 0.2; done
+(cd bench && time_step deploy qgraph function deploy ./depotlists/functions)
+time_step import import_input
+time_step "build of board" create_index board --field depot --field due --field weight --partition-by depot
+time_step "build of words" create_index words --field 'words[]:nocase'
+depotlists calls
+(cd clients/typescript && npx tsx bench/depot_lists.ts "$url" "$depots")
+depotlists -lists 0 lists
+depotlists -lists "${LISTS:-30000}" lists
