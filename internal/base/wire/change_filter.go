@@ -134,6 +134,32 @@ func (f *ChangeFilter) Matches(hashes []uint32, wallTimeUs int64, isNeededByAll 
 	return wallTimeUs >= f.SinceUs && (isNeededByAll || slices.ContainsFunc(hashes, f.containsHash))
 }
 
+// KeyBuckets has a bit for each of 64 equal ranges of feedcursor.HashKey.
+type KeyBuckets uint64
+
+const bucketShift = 32 - 6
+
+// FindKeyBuckets takes the results of AppendKeyHashes for one change.
+func FindKeyBuckets(hashes []uint32, isNeededByAll bool) (buckets KeyBuckets) {
+	if isNeededByAll {
+		return math.MaxUint64
+	}
+	for _, hash := range hashes {
+		buckets |= 1 << (hash >> bucketShift)
+	}
+	return buckets
+}
+
+// GetBuckets returns those of the keys that f, which may be nil, passes. Unless isExact, a change in one of them may not match f.
+func (f *ChangeFilter) GetBuckets() (_ KeyBuckets, isExact bool) {
+	if f == nil {
+		return math.MaxUint64, true
+	}
+	first, last := f.FirstKeyHash>>bucketShift, f.LastKeyHash>>bucketShift
+	isExact = f.SinceUs == 0 && f.FirstKeyHash == first<<bucketShift && f.LastKeyHash+1 == (last+1)<<bucketShift
+	return math.MaxUint64 >> (63 - (last - first)) << first, isExact
+}
+
 // AppendChange appends prefixed, a result of SplitChanges, without the writes and adds of the keys that f does not pass.
 // Every member of a batch stays, because its index is part of its cursor.
 func (f *ChangeFilter) AppendChange(output, prefixed []byte) []byte {

@@ -637,7 +637,7 @@ func (x *ChangeFilter) GetSinceUs() int64 {
 
 type ShardChangesResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
-	Shards         []*ShardChanges        `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`                                        // those that have changes
+	Shards         []*ShardChanges        `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`                                        // none without changes
 	Through        uint64                 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`                                     // shards has every change with a time in (after, through]
 	IsTruncated    bool                   `protobuf:"varint,3,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`          // through is below the resolved time, because of a limit
 	UnretainedTime uint64                 `protobuf:"varint,4,opt,name=unretained_time,json=unretainedTime,proto3" json:"unretained_time,omitempty"` // if this is above after, the fields above are unset
@@ -721,8 +721,7 @@ func (x *ShardChangesResponse) GetSlowestShard() uint32 {
 
 type ShardChanges struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Changes       []byte                 `protobuf:"bytes,2,opt,name=changes,proto3" json:"changes,omitempty"` // as in ChangeBlock
+	Changes       []byte                 `protobuf:"bytes,2,opt,name=changes,proto3" json:"changes,omitempty"` // as in ChangeBlock, but of any shards and in any order
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -755,13 +754,6 @@ func (x *ShardChanges) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ShardChanges.ProtoReflect.Descriptor instead.
 func (*ShardChanges) Descriptor() ([]byte, []int) {
 	return file_qgraph_wire_v1_change_log_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *ShardChanges) GetShard() uint32 {
-	if x != nil {
-		return x.Shard
-	}
-	return 0
 }
 
 func (x *ShardChanges) GetChanges() []byte {
@@ -890,10 +882,9 @@ const file_qgraph_wire_v1_change_log_proto_rawDesc = "" +
 	"\fis_truncated\x18\x03 \x01(\bR\visTruncated\x12'\n" +
 	"\x0funretained_time\x18\x04 \x01(\x04R\x0eunretainedTime\x12!\n" +
 	"\fhighest_time\x18\x05 \x01(\x04R\vhighestTime\x12#\n" +
-	"\rslowest_shard\x18\x06 \x01(\rR\fslowestShard\">\n" +
-	"\fShardChanges\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
-	"\achanges\x18\x02 \x01(\fR\achanges\"\x8b\x01\n" +
+	"\rslowest_shard\x18\x06 \x01(\rR\fslowestShard\".\n" +
+	"\fShardChanges\x12\x18\n" +
+	"\achanges\x18\x02 \x01(\fR\achangesJ\x04\b\x01\x10\x02\"\x8b\x01\n" +
 	"\x12ChangeCopyResponse\x123\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x1b.qgraph.wire.v1.ChangeBlockR\x06blocks\x12!\n" +
 	"\fis_unapplied\x18\x02 \x01(\bR\visUnapplied\x12\x1d\n" +

@@ -157,7 +157,7 @@ func (s *Service) HasWork() bool {
 
 // Tick runs the timers. It needs exclusive access.
 func (s *Service) Tick() {
-	s.source.startRoundIfDue()
+	s.source.advance()
 	s.expirer.advance()
 	s.copier.advance()
 	s.fetchers.advance()

@@ -10,7 +10,8 @@ import (
 
 const (
 	// roundInterval is the least time between two closings of a server's shards, however many servers read them.
-	roundInterval = 5 * time.Millisecond
+	roundInterval     = 5 * time.Millisecond
+	readCacheInterval = 5 * time.Second
 	// maxSourcePageCount bounds the memory of the responses that are being built, in units of Config.PageBytes.
 	maxSourcePageCount = 128
 )
@@ -19,7 +20,7 @@ const (
 type source struct {
 	*environment
 	waiting                      []sourceRequest // for the next round
-	nextRoundAt                  time.Duration
+	nextRoundAt, nextCacheDropAt time.Duration
 	requestCount, requestedBytes int
 }
 
@@ -47,6 +48,14 @@ func (s *source) handleRequest(request *wire.ShardChangesRequest, reply replyFun
 			reply(response)
 		}})
 		s.startRoundIfDue()
+	}
+}
+
+// advance runs the timers.
+func (s *source) advance() {
+	if s.startRoundIfDue(); s.Process.Now >= s.nextCacheDropAt {
+		s.nextCacheDropAt = s.Process.Now + readCacheInterval
+		s.Log.DropUnusedReads()
 	}
 }
 

@@ -49,6 +49,7 @@ type Log struct {
 	mayHaveGaps   atomic.Bool
 
 	segments    []*segment // by ascending highestTime; readers share the array, so no element is overwritten
+	runs        runCache
 	storedBytes uint64
 	lastNumber  uint64 // of a segment
 	// expiredTime is the cluster's expiry time, as far as this server knows it. It never falls.
@@ -65,6 +66,7 @@ type Log struct {
 // Open returns the log that config.Store has.
 func Open(config Config) (*Log, error) {
 	l := &Log{Config: config, shards: make([]Shard, config.ShardCount)}
+	l.runs.generationBytes = config.SegmentBytes
 	for number := range l.shards {
 		l.shards[number] = Shard{log: l, number: uint32(number)}
 	}
