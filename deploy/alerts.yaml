@@ -105,6 +105,41 @@ groups:
         annotations:
           summary: "A consumer of the change feed, or a continuous backup, is {{ $value | humanizeDuration }} behind. `qgraph status` names it."
 
+      - alert: QgraphStandbyBehind
+        expr: max(qgraph_standby_lag_seconds) > 10
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The standby is {{ $value | humanizeDuration }} behind its primary. `qgraph status` shows the follower's last error."
+
+      - alert: QgraphStandbyNotFollowing
+        expr: max(qgraph_standby) == 1 and max(qgraph_standby_lag_seconds) == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The standby reports no lag. `qgraph standby follow` has not started, or a shard has no leader."
+
+      - alert: QgraphWritesPaused
+        expr: max(qgraph_writes_paused) == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "A switch to the standby is unfinished, so writes fail. Run `qgraph cluster promote` again."
+
+      - alert: QgraphFormerPrimaryUnfenced
+        expr: max(qgraph_former_primary_unfenced) == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The former primary has not confirmed its fence, so a client that reaches it may commit there."
+
+      - alert: QgraphClusterFenced
+        expr: max(qgraph_fenced) == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "This cluster has been replaced, and is no standby of its successor yet."
+
       - alert: QgraphTLSFileUnusable
         expr: qgraph_tls_unusable_files > 0
         for: 1m

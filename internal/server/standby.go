@@ -64,13 +64,9 @@ func (s *Server) updateStandbyProgress(ctx context.Context, pairingID uint64) {
 	}
 }
 
-// addClusterRoleToStatus adds no gauge in a cluster that has never had a standby or been one.
 func (s *Server) addClusterRoleToStatus(status *wire.NodeStatus) {
 	layout := s.GetLayout()
-	if layout.GetClusterRole() == nil && layout.GetFence() == nil {
-		return
-	}
-	succession := layout.ClusterRole.GetSuccession()
+	succession := layout.GetClusterRole().GetSuccession()
 	for name, isTrue := range map[string]bool{
 		"standby": layout.IsStandby(), "fenced": layout.IsFenced(), "writes_paused": layout.IsFrozen() && !layout.IsFenced(),
 		"former_primary_unfenced": succession.GetFormer() != nil && !succession.IsFenced,
@@ -79,10 +75,10 @@ func (s *Server) addClusterRoleToStatus(status *wire.NodeStatus) {
 			status.Gauges[name] = 1
 		}
 	}
-	if progress := s.metrics.standbyProgress.Load(); progress.GetCurrentAtMs() != 0 {
-		status.Gauges[wire.StandbyLagGauge] = uint64(max(time.Now().UnixMilli()-progress.CurrentAtMs, 0))
+	status.StandbyProgress, status.Gauges[wire.StandbyLagGauge] = s.metrics.standbyProgress.Load(), 0
+	if currentAtMs := status.StandbyProgress.GetCurrentAtMs(); currentAtMs != 0 {
+		status.Gauges[wire.StandbyLagGauge] = uint64(max(time.Now().UnixMilli()-currentAtMs, 1))
 	}
-	status.StandbyProgress = s.metrics.standbyProgress.Load()
 }
 
 // fencer gives a fence to each server of a former primary (R3).
