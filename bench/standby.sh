@@ -5,13 +5,15 @@ set -euo pipefail
 qgraph=$(realpath "$1")
 shift
 : "${RATE:=40000}" "${SECONDS_OF_LOAD:=20}" "${BASE_PORT:=7400}" "${SERVERS:=5}" "${INDEXED:=}"
-: "${PRIMARY_CORES:=0-9}" "${STANDBY_CORES:=10-17}" "${FOLLOWER_CORES:=18-21}" "${DRIVER_CORES:=22-31}"
+# The primary is only the source of the load. With replicas, one machine lacks the cores for that rate.
+: "${PRIMARY_FAULT_TOLERANCE:=0}"
+: "${PRIMARY_CORES:=0-7}" "${STANDBY_CORES:=8-15}" "${FOLLOWER_CORES:=16-19}" "${DRIVER_CORES:=20-31}"
 directory=$(mktemp -d)
 trap 'kill $(jobs -p) 2>/dev/null; wait; rm -rf "$directory"' EXIT
 
 list_addresses() { seq -s, -f '127.0.0.1:%g' "$1" 2 $(($1 + 2 * SERVERS - 1)); }
 start_cluster() {
-  taskset -c "$3" "$qgraph" dev --servers "$SERVERS" --base-port "$2" --server-cpus 2 --server-memory 3GiB --data-dir "$directory/$1" >"$directory/$1.log" 2>&1 &
+  taskset -c "$3" "$qgraph" dev --servers "$SERVERS" --base-port "$2" --server-cpus 2 --server-memory 6GiB --fault-tolerance "$4" --data-dir "$directory/$1" >"$directory/$1.log" 2>&1 &
   until grep -q ^ready "$directory/$1.log"; do sleep 0.2; done
 }
 read_lag() { "$qgraph" status --json --address "$standby" | jq '.role.standby | select(.cursor != "") | .lag_seconds // empty'; }
@@ -20,9 +22,9 @@ list_pids() { jq '.servers[].pid' "$directory/$1/cluster.json"; }
 run_bench() { taskset -c "$DRIVER_CORES" "$qgraph" bench regional --groups --hot-uniform "$@"; }
 
 primary=$(list_addresses "$BASE_PORT") standby=$(list_addresses $((BASE_PORT + 100)))
-start_cluster primary "$BASE_PORT" "$PRIMARY_CORES"
-start_cluster standby $((BASE_PORT + 100)) "$STANDBY_CORES"
-run_bench "$@" --address "$primary" --steps load >/dev/null
+start_cluster primary "$BASE_PORT" "$PRIMARY_CORES" "$PRIMARY_FAULT_TOLERANCE"
+start_cluster standby $((BASE_PORT + 100)) "$STANDBY_CORES" 2
+run_bench "$@" --address "$primary" --steps load >/dev/null 2>&1
 [[ -z $INDEXED ]] || "$qgraph" index create referrers --prefix bench/ --field 'truck:ref' --address "$primary" >/dev/null 2>&1
 "$qgraph" standby init --address "$standby" --primary "$primary" >/dev/null
 started_at=$EPOCHREALTIME
@@ -37,7 +39,7 @@ sleep 5
 mapfile -t standby_pids < <(list_pids standby)
 started_at=$EPOCHREALTIME follower_ticks=$(sum_cpu_ticks $follower) standby_ticks=$(sum_cpu_ticks "${standby_pids[@]}")
 while kill -0 $driver 2>/dev/null; do read_lag && sleep 0.2; done >"$directory/lags"
-grep -iE 'txn/s|miss|p99' "$directory/run.log" | head -4
+grep -A1 'per second' "$directory/run.log"
 jq -rs 'sort | "lag of \(length) samples: median \(.[length / 2 | floor]) s, maximum \(last) s"' "$directory/lags"
 jq -rn --argjson ticks "$(getconf CLK_TCK)" "(($EPOCHREALTIME - $started_at) * \$ticks) as \$total |
   \"cores: follower \\(($(sum_cpu_ticks $follower) - $follower_ticks) / \$total), standby \\(($(sum_cpu_ticks "${standby_pids[@]}") - $standby_ticks) / \$total)\""
@@ -51,5 +53,5 @@ started_at=$EPOCHREALTIME
 "$qgraph" cluster promote --accept-loss --address "$standby" >/dev/null
 "$qgraph" put first write --address "$primary,$standby"
 echo "promotion and first commit: $(jq -n "$EPOCHREALTIME - $started_at") s"
-run_bench "$@" --address "$standby" --steps check | tail -2
+run_bench "$@" --address "$standby" --steps check 2>&1 | tail -1
 grep -v 'follows\|seeding' "$directory/follower.log" | head -3 || true
