@@ -52,6 +52,7 @@ func newClusterCommand() *cobra.Command {
 		Args: cobra.MinimumNArgs(1),
 	}, (*clusterOperation).drainServers)
 	addSubcommand(&cobra.Command{Use: "undrain ID...", Short: "Cancel a drain that has not finished", Args: cobra.MinimumNArgs(1)}, (*clusterOperation).undrainServers)
+	addSubcommand(newPreferZonesCommand(), (*clusterOperation).preferZones)
 	addSubcommand(&cobra.Command{
 		Use:   "forget ID...",
 		Short: "Declare servers lost for good",

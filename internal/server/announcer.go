@@ -15,11 +15,12 @@ type announcer struct {
 }
 
 func haveSameAddresses(first, second *wire.Welcome) bool {
-	return slices.Equal(first.Addresses, second.Addresses) && slices.Equal(first.HttpAddresses, second.HttpAddresses)
+	return slices.Equal(first.Addresses, second.Addresses) && slices.Equal(first.HttpAddresses, second.HttpAddresses) &&
+		wire.Equal(first.PreferredZone, second.PreferredZone)
 }
 
 func (s *session) sendAddresses(current *wire.Welcome) {
-	s.sendBatch(&wire.ResponseBatch{Addresses: current.Addresses, HttpAddresses: current.HttpAddresses})
+	s.sendBatch(&wire.ResponseBatch{Addresses: current.Addresses, HttpAddresses: current.HttpAddresses, PreferredZone: current.PreferredZone})
 }
 
 // addSession takes a session that has sent welcome.

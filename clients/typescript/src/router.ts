@@ -7,7 +7,7 @@ import { hasCode, QGraphError } from "./errors.js";
 import type { ClientOptions } from "./options.js";
 import { replaces } from "./promotion.js";
 import { ReferentPredictor } from "./referents.js";
-import type { Failure, IndexedPrefixes, LockGrant } from "./wire.js";
+import type { Failure, IndexedPrefixes, LockGrant, Welcome } from "./wire.js";
 
 /** The least time between two voluntary changes of the session server. */
 const minSessionServerLifetimeMs = 1000;
@@ -21,6 +21,8 @@ const probeServerPollMs = 25;
 const minDetourDialMs = 50;
 /** How long an idle client stays disconnected. It learns of new servers only while it is connected. */
 const rediscoveryIntervalMs = 60_000;
+/** The longest time between two attempts to move the session to the preferred zone. */
+const zoneMoveIntervalMs = 10_000;
 const minOutageLimitMs = 4000;
 /** A direct connection is closed once a ping is this much later than its handshake took. */
 const directPingTimeoutMs = 200;
@@ -48,6 +50,8 @@ export class Router {
   #hasSearchFailed = false;
   #probeServerAllowedAtMs = 0;
   #rediscoveryTimer: ReturnType<typeof setInterval> | undefined;
+  #preferredZone: Welcome["preferredZone"];
+  #zoneMoveTimer: ReturnType<typeof setTimeout> | undefined;
   #isClosed = false;
 
   constructor(options: ClientOptions) {
@@ -146,6 +150,7 @@ export class Router {
 
   close(): void {
     this.#isClosed = true;
+    clearTimeout(this.#zoneMoveTimer);
     clearInterval(this.#rediscoveryTimer);
     for (const connection of this.#connections) connection.close();
   }
@@ -219,6 +224,29 @@ export class Router {
     this.#adopt(probeServer);
   }
 
+  /** Dials one server of the leaders' zone within maxDelayMs, and again later, while sessionServer is outside that zone. */
+  #scheduleZoneMove(sessionServer: Connection, maxDelayMs: number): void {
+    clearTimeout(this.#zoneMoveTimer);
+    const { ids = [], httpAddresses = [] } = this.#preferredZone ?? {};
+    const [url] = rotateRandomly(httpAddresses.flatMap((address) => this.#findUrl(address, sessionServer) ?? []));
+    if (url === undefined || ids.includes(sessionServer.welcome.server) || this.#options.discoverServers === false || this.#isClosed) return;
+    this.#zoneMoveTimer = setTimeout(() => void this.#moveToZone(sessionServer, url), (maxDelayMs * (1 + Math.random())) / 2);
+    (this.#zoneMoveTimer as { unref?(): void }).unref?.();
+  }
+
+  async #moveToZone(sessionServer: Connection, url: string): Promise<void> {
+    const preferred = await this.#getToken()
+      .then((token) => this.#dialAny([url], token))
+      .catch(() => undefined);
+    if (sessionServer !== this.#sessionServer) return preferred?.close();
+    if (!preferred || preferred.isClosed || preferred.welcome.isUnhealthySessionServer || preferred.welcome.clusterId !== this.#clusterId) {
+      preferred?.close();
+      return this.#scheduleZoneMove(sessionServer, zoneMoveIntervalMs);
+    }
+    this.#adopt(preferred);
+    sessionServer.retire();
+  }
+
   async #getToken(): Promise<string> {
     const { token = "" } = this.#options;
     try {
@@ -264,7 +292,8 @@ export class Router {
   }
 
   #adopt(connection: Connection): Connection {
-    const { clusterId, httpAddresses } = connection.welcome;
+    const { clusterId, httpAddresses, preferredZone } = connection.welcome;
+    const isFirst = this.#lastCache === undefined;
     if (clusterId !== this.#clusterId) this.#clientTime = { highest: 0n }; // each cluster has a time of its own
     else if (this.#lastCache) connection.cache.copyLocations(this.#lastCache);
     this.#lastCache = connection.cache;
@@ -273,6 +302,8 @@ export class Router {
     this.#hasSearchFailed = false;
     clearInterval(this.#rediscoveryTimer);
     this.#setDiscoveredUrls(connection, httpAddresses);
+    this.#preferredZone = preferredZone;
+    this.#scheduleZoneMove(connection, isFirst ? 0 : zoneMoveIntervalMs); // after a failure, the preferred zone may be the cause
     this.#connections.add(connection);
     connection.clientTime = this.#clientTime;
     connection.onDownload = () => (this.downloadedAtMs = performance.now());
@@ -284,7 +315,11 @@ export class Router {
       this.#leaveSessionServer(connection);
     });
     connection.batchListeners.add((batch) => {
-      if (batch.addresses.length > 0 && clusterId === this.#clusterId) this.#setDiscoveredUrls(connection, batch.httpAddresses);
+      if (batch.addresses.length > 0 && clusterId === this.#clusterId) {
+        this.#setDiscoveredUrls(connection, batch.httpAddresses);
+        this.#preferredZone = batch.preferredZone;
+        if (this.#sessionServer) this.#scheduleZoneMove(this.#sessionServer, zoneMoveIntervalMs);
+      }
       // If the server was unhealthy from the start, the others may be too, and each move discards the cache.
       if (batch.isUnhealthySessionServer) this.#replaceSessionServer(connection, connection.welcome.isUnhealthySessionServer ? minUnhealthySessionServerLifetimeMs : 0);
     });

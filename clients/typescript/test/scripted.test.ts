@@ -13,12 +13,12 @@ type Batch = MessageInitShape<typeof wire.ResponseBatchSchema>;
 type Answer = (operation: wire.Request["operation"]) => Partial<Pick<wire.Response, "feed" | "failure" | "items" | "range" | "indexes">>;
 
 /** Starts a server with one shard. openSession is called for each connection, and returns what answers its requests. */
-async function startServer(context: TestContext, openSession: (send: (batch: Batch) => void, socket: WebSocket) => Answer) {
+async function startServer(context: TestContext, openSession: (send: (batch: Batch) => void, socket: WebSocket) => Answer, welcome = {}) {
   const server = new WebSocketServer({ host: "127.0.0.1", port: 0 });
   await once(server, "listening");
   server.on("connection", async (socket) => {
     await once(socket, "message");
-    socket.send(toBinary(wire.WelcomeSchema, create(wire.WelcomeSchema, { clusterId: 1n, shardCount: 1, hasAdvisoryLocks: true })));
+    socket.send(toBinary(wire.WelcomeSchema, create(wire.WelcomeSchema, { clusterId: 1n, shardCount: 1, hasAdvisoryLocks: true, ...welcome })));
     const send = (batch: Batch) => socket.send(toBinary(wire.ResponseBatchSchema, create(wire.ResponseBatchSchema, batch)));
     const answer = openSession(send, socket);
     socket.on("message", (data: Buffer) => {
@@ -394,4 +394,16 @@ test("calls on an unavailable shard do not keep reloading a watch of other keys"
   watcher.close();
   await watching;
   assert.ok(state.pageCount <= maxLoadCount, `the watch was loaded ${state.pageCount} times, expected at most ${maxLoadCount}`);
+});
+
+test("the session moves to the preferred zone", async (context) => {
+  const preferred = await startServer(context, () => answerRead, { server: 2, preferredZone: { ids: [2] } });
+  const httpAddresses = [preferred.address];
+  const distant = await startServer(context, () => answerRead, { server: 1, httpAddresses, preferredZone: { ids: [2], httpAddresses } });
+  const urls: (string | undefined)[] = [];
+  const client = await connect(context, distant.address, { onConnectionChange: (url) => urls.push(url) });
+  await waitUntil(() => urls.length === 2);
+  distant.stop();
+  await client.view((tx) => tx.get("truck"));
+  assert.deepEqual(urls.map((url) => new URL(url!).host), [distant.address, preferred.address]);
 });

@@ -28,6 +28,7 @@ type assignment struct {
 type serverLoad struct {
 	id        uint32
 	zone      int
+	zoneRank  int     // see rankZone
 	isLeaving bool    // must end without replicas
 	isDown    bool    // keeps its replicas, but receives none
 	load      float64 // the weight of its replicas
@@ -45,7 +46,7 @@ func newAssignment(layout *wire.Layout, shardCount int, cluster Cluster) *assign
 			zone, zones[server.Zone] = index, index
 		}
 		a.servers = append(a.servers, serverLoad{
-			id: server.Id, zone: zone, isLeaving: leaving[server.Id], isDown: !cluster.isLive(layout, server.Id),
+			id: server.Id, zone: zone, zoneRank: rankZone(layout, server.Zone), isLeaving: leaving[server.Id], isDown: !cluster.isLive(layout, server.Id),
 		})
 		a.sharedShards = append(a.sharedShards, make([]int, len(layout.Servers)))
 	}

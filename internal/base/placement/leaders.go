@@ -9,7 +9,7 @@ import (
 
 // orderSets returns the replica sets in order of preference for leadership. The first choices are
 // leaders. The later choices of one server's shards
-// are spread, so that its failure adds little to each of its peers.
+// follow the preferred zones, and are spread, so that its failure adds little to each of its peers.
 func (a *assignment) orderSets(leaders []int) []*wire.ReplicaSet {
 	type choice struct{ predecessor, predecessorCount, server int }
 	choiceCounts := map[choice]int{}
@@ -19,7 +19,7 @@ func (a *assignment) orderSets(leaders []int) []*wire.ReplicaSet {
 		for position := range order {
 			next := leader
 			if position > 0 {
-				next = slices.MinFunc(order[position:], func(x, y int) int {
+				next = slices.MinFunc(a.filterPreferred(order[position:]), func(x, y int) int {
 					return choiceCounts[choice{leader, position, x}] - choiceCounts[choice{leader, position, y}]
 				})
 				choiceCounts[choice{leader, position, next}]++
@@ -41,7 +41,8 @@ func (a *assignment) chooseLeaders(current []*wire.ReplicaSet, evensCounts bool)
 	leaders := make([]int, len(a.sets))
 	ledShards := make([][]int, len(a.servers))
 	isLeaderless := make([]bool, len(a.sets))
-	for shard, members := range a.sets {
+	for shard := range a.sets {
+		members := a.listCandidates(shard)
 		index := slices.IndexFunc(members, func(member int) bool {
 			return current != nil && a.servers[member].id == current[shard].Servers[0]
 		})
@@ -56,7 +57,7 @@ func (a *assignment) chooseLeaders(current []*wire.ReplicaSet, evensCounts bool)
 		turns := map[int]int{}
 		for _, shard := range group.shards {
 			if isLeaderless[shard] {
-				leader := slices.MinFunc(group.members, func(x, y int) int {
+				leader := slices.MinFunc(a.filterPreferred(group.members), func(x, y int) int {
 					return cmp.Or(turns[x]-turns[y], len(ledShards[x])-len(ledShards[y]))
 				})
 				ledShards[leader] = append(ledShards[leader], shard)
@@ -99,7 +100,7 @@ func (a *assignment) shedLeadership(ledShards [][]int, source int, stuckCounts [
 			return true
 		}
 		for _, shard := range ledShards[server] {
-			for _, member := range a.sets[shard] {
+			for _, member := range a.listCandidates(shard) {
 				if !isReached[member] && !a.servers[member].isLeaving {
 					isReached[member], reachedBy[member] = true, leadershipTransfer{from: server, shard: shard}
 					reached = append(reached, member)

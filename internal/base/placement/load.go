@@ -104,9 +104,10 @@ func (a *assignment) balanceLeaderLoad(leaders []int, loads []ShardLoad) {
 	b := a.newLoadBalancer(
 		func(shard int) float64 { return loads[shard].AccessRate },
 		func(shard int) []int { return leaders[shard : shard+1] })
+	b.mean *= float64(len(a.servers)) / float64(a.countCandidates())
 	isLeader := func(server, shard int) bool { return leaders[shard] == server }
 	b.shedLoad(leaderLimits, isLeader, func(shard, _, receiver int) bool {
-		if slices.Contains(a.sets[shard], receiver) {
+		if slices.Contains(a.listCandidates(shard), receiver) {
 			leaders[shard] = receiver
 		}
 		return leaders[shard] == receiver
@@ -135,8 +136,8 @@ func (a *assignment) balanceReplicaLoad(leaders []int, loads []ShardLoad) {
 		}
 		return false
 	})
-	for shard, members := range a.sets {
-		if !slices.Contains(members, leaders[shard]) {
+	for shard := range a.sets {
+		if members := a.listCandidates(shard); !slices.Contains(members, leaders[shard]) {
 			leaders[shard] = members[shard%len(members)]
 		}
 	}

@@ -12,12 +12,15 @@ import (
 // maxLayoutBytes keeps an encoded layout, with its plan, within the size limit of one object.
 const maxLayoutBytes = 900 << 10
 
-// ComputeInputsDigest returns a hash of the servers and their health. A plan is valid while it is unchanged.
+// ComputeInputsDigest returns a hash of the servers, their health and the preferred zones. A plan is valid while it is unchanged.
 func ComputeInputsDigest(layout *wire.Layout, cluster Cluster) uint64 {
 	var inputs []byte
 	for _, server := range layout.Servers {
 		inputs = fmt.Appendln(inputs,
 			server.Id, server.Zone, server.Draining, layout.IsForgotten(server.Id), cluster.Health[server.Id])
+	}
+	for _, zone := range layout.PreferredZones {
+		inputs = fmt.Appendln(inputs, zone)
 	}
 	return xxhash.Sum64(inputs)
 }

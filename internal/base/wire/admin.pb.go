@@ -96,6 +96,7 @@ type AdminRequest struct {
 	Drain               []string               `protobuf:"bytes,22,rep,name=drain,proto3" json:"drain,omitempty"`                                            // server names
 	ForgetProposal      *ForgetProposal        `protobuf:"bytes,70,opt,name=forget_proposal,json=forgetProposal,proto3" json:"forget_proposal,omitempty"`    // between servers
 	Undrain             []string               `protobuf:"bytes,23,rep,name=undrain,proto3" json:"undrain,omitempty"`
+	PreferZones         *ZoneList              `protobuf:"bytes,320,opt,name=prefer_zones,json=preferZones,proto3" json:"prefer_zones,omitempty"` // replaces Layout.preferred_zones
 	Forget              string                 `protobuf:"bytes,24,opt,name=forget,proto3" json:"forget,omitempty"`
 	ExpectedServerId    uint32                 `protobuf:"varint,71,opt,name=expected_server_id,json=expectedServerId,proto3" json:"expected_server_id,omitempty"`       // modifies forget: unless 0, the named server must have this ID, since names are reused
 	MergeLayout         *Layout                `protobuf:"bytes,25,opt,name=merge_layout,json=mergeLayout,proto3" json:"merge_layout,omitempty"`                         // a server without a cluster adopts it, if it lists that server
@@ -105,7 +106,7 @@ type AdminRequest struct {
 	ChangeClusterRole   *ClusterRoleChange     `protobuf:"bytes,310,opt,name=change_cluster_role,json=changeClusterRole,proto3" json:"change_cluster_role,omitempty"`    // the response has the layout
 	Fence               *RemoteCluster         `protobuf:"bytes,311,opt,name=fence,proto3" json:"fence,omitempty"`                                                       // the receiver saves it in its layout, without a quorum
 	SetChangeRetention  *ChangeRetention       `protobuf:"bytes,170,opt,name=set_change_retention,json=setChangeRetention,proto3" json:"set_change_retention,omitempty"` // an empty one ends the retention; the response has the layout
-	// Modifies drain, undrain and set_change_retention. If set, the request changes only a layout with this
+	// Modifies drain, undrain, prefer_zones and set_change_retention. If set, the request changes only a layout with this
 	// operator_change_count, so that a delayed copy undoes no later request.
 	ExpectedChangeCount *uint64        `protobuf:"varint,181,opt,name=expected_change_count,json=expectedChangeCount,proto3,oneof" json:"expected_change_count,omitempty"`
 	StartDigest         *DigestRequest `protobuf:"bytes,26,opt,name=start_digest,json=startDigest,proto3" json:"start_digest,omitempty"` // sent to the shard's leader
@@ -284,6 +285,13 @@ func (x *AdminRequest) GetUndrain() []string {
 	return nil
 }
 
+func (x *AdminRequest) GetPreferZones() *ZoneList {
+	if x != nil {
+		return x.PreferZones
+	}
+	return nil
+}
+
 func (x *AdminRequest) GetForget() string {
 	if x != nil {
 		return x.Forget
@@ -368,6 +376,50 @@ func (x *AdminRequest) GetGetDigest() *DigestRequest {
 	return nil
 }
 
+type ZoneList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Zones         []string               `protobuf:"bytes,1,rep,name=zones,proto3" json:"zones,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ZoneList) Reset() {
+	*x = ZoneList{}
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ZoneList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ZoneList) ProtoMessage() {}
+
+func (x *ZoneList) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ZoneList.ProtoReflect.Descriptor instead.
+func (*ZoneList) Descriptor() ([]byte, []int) {
+	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ZoneList) GetZones() []string {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
 type AdminResponse struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Layout             *Layout                `protobuf:"bytes,1,opt,name=layout,proto3" json:"layout,omitempty"`
@@ -395,7 +447,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[1]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +459,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[1]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +472,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{1}
+	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *AdminResponse) GetLayout() *Layout {
@@ -574,7 +626,7 @@ type RebalancingStatus struct {
 
 func (x *RebalancingStatus) Reset() {
 	*x = RebalancingStatus{}
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[2]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +638,7 @@ func (x *RebalancingStatus) String() string {
 func (*RebalancingStatus) ProtoMessage() {}
 
 func (x *RebalancingStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[2]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +651,7 @@ func (x *RebalancingStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalancingStatus.ProtoReflect.Descriptor instead.
 func (*RebalancingStatus) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RebalancingStatus) GetRemainingReplicaCount() uint32 {
@@ -677,7 +729,7 @@ type InitState struct {
 
 func (x *InitState) Reset() {
 	*x = InitState{}
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[3]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +741,7 @@ func (x *InitState) String() string {
 func (*InitState) ProtoMessage() {}
 
 func (x *InitState) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[3]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +754,7 @@ func (x *InitState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitState.ProtoReflect.Descriptor instead.
 func (*InitState) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *InitState) GetBinaryVersion() uint32 {
@@ -738,7 +790,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[4]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +802,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[4]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +815,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RestoreRequest) GetStep() RestoreStep {
@@ -797,7 +849,7 @@ type Promotion struct {
 
 func (x *Promotion) Reset() {
 	*x = Promotion{}
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[5]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +861,7 @@ func (x *Promotion) String() string {
 func (*Promotion) ProtoMessage() {}
 
 func (x *Promotion) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[5]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +874,7 @@ func (x *Promotion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promotion.ProtoReflect.Descriptor instead.
 func (*Promotion) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Promotion) GetRestoreId() uint64 {
@@ -847,7 +899,7 @@ type Revocations struct {
 
 func (x *Revocations) Reset() {
 	*x = Revocations{}
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[6]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +911,7 @@ func (x *Revocations) String() string {
 func (*Revocations) ProtoMessage() {}
 
 func (x *Revocations) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[6]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +924,7 @@ func (x *Revocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
 func (*Revocations) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Revocations) GetClusterId() uint64 {
@@ -913,7 +965,7 @@ type RoleChange struct {
 
 func (x *RoleChange) Reset() {
 	*x = RoleChange{}
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[7]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +977,7 @@ func (x *RoleChange) String() string {
 func (*RoleChange) ProtoMessage() {}
 
 func (x *RoleChange) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[7]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +990,7 @@ func (x *RoleChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoleChange.ProtoReflect.Descriptor instead.
 func (*RoleChange) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RoleChange) GetRole() *Role {
@@ -965,7 +1017,7 @@ type RevocationChange struct {
 
 func (x *RevocationChange) Reset() {
 	*x = RevocationChange{}
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1029,7 @@ func (x *RevocationChange) String() string {
 func (*RevocationChange) ProtoMessage() {}
 
 func (x *RevocationChange) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1042,7 @@ func (x *RevocationChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationChange.ProtoReflect.Descriptor instead.
 func (*RevocationChange) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RevocationChange) GetName() string {
@@ -1019,7 +1071,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1083,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1096,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DigestRequest) GetShard() uint32 {
@@ -1086,7 +1138,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1150,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1163,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Digest) GetId() uint64 {
@@ -1188,7 +1240,7 @@ type ItemDigest struct {
 
 func (x *ItemDigest) Reset() {
 	*x = ItemDigest{}
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[11]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1252,7 @@ func (x *ItemDigest) String() string {
 func (*ItemDigest) ProtoMessage() {}
 
 func (x *ItemDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[11]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1265,7 @@ func (x *ItemDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemDigest.ProtoReflect.Descriptor instead.
 func (*ItemDigest) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ItemDigest) GetColumnFamily() uint32 {
@@ -1250,7 +1302,7 @@ type ForgetProposal struct {
 
 func (x *ForgetProposal) Reset() {
 	*x = ForgetProposal{}
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1314,7 @@ func (x *ForgetProposal) String() string {
 func (*ForgetProposal) ProtoMessage() {}
 
 func (x *ForgetProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1327,7 @@ func (x *ForgetProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetProposal.ProtoReflect.Descriptor instead.
 func (*ForgetProposal) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ForgetProposal) GetBallot() *Ballot {
@@ -1319,7 +1371,7 @@ type ForgetState struct {
 
 func (x *ForgetState) Reset() {
 	*x = ForgetState{}
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[13]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1383,7 @@ func (x *ForgetState) String() string {
 func (*ForgetState) ProtoMessage() {}
 
 func (x *ForgetState) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[13]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1396,7 @@ func (x *ForgetState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetState.ProtoReflect.Descriptor instead.
 func (*ForgetState) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ForgetState) GetPromise() *Ballot {
@@ -1379,7 +1431,7 @@ var File_qgraph_wire_v1_admin_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1aqgraph/wire/v1/admin.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/function.proto\x1a\x1bqgraph/wire/v1/layout.proto\x1a\x1dqgraph/wire/v1/metadata.proto\x1a\x1cqgraph/wire/v1/standby.proto\"\xde\r\n" +
+	"\x1aqgraph/wire/v1/admin.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/function.proto\x1a\x1bqgraph/wire/v1/layout.proto\x1a\x1dqgraph/wire/v1/metadata.proto\x1a\x1cqgraph/wire/v1/standby.proto\"\x9c\x0e\n" +
 	"\fAdminRequest\x12*\n" +
 	"\x04init\x18\x01 \x01(\v2\x16.qgraph.wire.v1.LayoutR\x04init\x12N\n" +
 	"\x14exchange_revocations\x18< \x01(\v2\x1b.qgraph.wire.v1.RevocationsR\x13exchangeRevocations\x12M\n" +
@@ -1403,7 +1455,8 @@ const file_qgraph_wire_v1_admin_proto_rawDesc = "" +
 	"\x0ebinary_version\x18* \x01(\rR\rbinaryVersion\x12\x14\n" +
 	"\x05drain\x18\x16 \x03(\tR\x05drain\x12G\n" +
 	"\x0fforget_proposal\x18F \x01(\v2\x1e.qgraph.wire.v1.ForgetProposalR\x0eforgetProposal\x12\x18\n" +
-	"\aundrain\x18\x17 \x03(\tR\aundrain\x12\x16\n" +
+	"\aundrain\x18\x17 \x03(\tR\aundrain\x12<\n" +
+	"\fprefer_zones\x18\xc0\x02 \x01(\v2\x18.qgraph.wire.v1.ZoneListR\vpreferZones\x12\x16\n" +
 	"\x06forget\x18\x18 \x01(\tR\x06forget\x12,\n" +
 	"\x12expected_server_id\x18G \x01(\rR\x10expectedServerId\x129\n" +
 	"\fmerge_layout\x18\x19 \x01(\v2\x16.qgraph.wire.v1.LayoutR\vmergeLayout\x12'\n" +
@@ -1417,7 +1470,9 @@ const file_qgraph_wire_v1_admin_proto_rawDesc = "" +
 	"\fstart_digest\x18\x1a \x01(\v2\x1d.qgraph.wire.v1.DigestRequestR\vstartDigest\x12<\n" +
 	"\n" +
 	"get_digest\x18\x1b \x01(\v2\x1d.qgraph.wire.v1.DigestRequestR\tgetDigestB\x18\n" +
-	"\x16_expected_change_count\"\x89\t\n" +
+	"\x16_expected_change_count\" \n" +
+	"\bZoneList\x12\x14\n" +
+	"\x05zones\x18\x01 \x03(\tR\x05zones\"\x89\t\n" +
 	"\rAdminResponse\x12.\n" +
 	"\x06layout\x18\x01 \x01(\v2\x16.qgraph.wire.v1.LayoutR\x06layout\x12=\n" +
 	"\vrevocations\x18< \x01(\v2\x1b.qgraph.wire.v1.RevocationsR\vrevocations\x12/\n" +
@@ -1546,83 +1601,85 @@ func file_qgraph_wire_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_qgraph_wire_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_qgraph_wire_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_qgraph_wire_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_qgraph_wire_v1_admin_proto_goTypes = []any{
 	(RestoreStep)(0),          // 0: qgraph.wire.v1.RestoreStep
 	(*AdminRequest)(nil),      // 1: qgraph.wire.v1.AdminRequest
-	(*AdminResponse)(nil),     // 2: qgraph.wire.v1.AdminResponse
-	(*RebalancingStatus)(nil), // 3: qgraph.wire.v1.RebalancingStatus
-	(*InitState)(nil),         // 4: qgraph.wire.v1.InitState
-	(*RestoreRequest)(nil),    // 5: qgraph.wire.v1.RestoreRequest
-	(*Promotion)(nil),         // 6: qgraph.wire.v1.Promotion
-	(*Revocations)(nil),       // 7: qgraph.wire.v1.Revocations
-	(*RoleChange)(nil),        // 8: qgraph.wire.v1.RoleChange
-	(*RevocationChange)(nil),  // 9: qgraph.wire.v1.RevocationChange
-	(*DigestRequest)(nil),     // 10: qgraph.wire.v1.DigestRequest
-	(*Digest)(nil),            // 11: qgraph.wire.v1.Digest
-	(*ItemDigest)(nil),        // 12: qgraph.wire.v1.ItemDigest
-	(*ForgetProposal)(nil),    // 13: qgraph.wire.v1.ForgetProposal
-	(*ForgetState)(nil),       // 14: qgraph.wire.v1.ForgetState
-	nil,                       // 15: qgraph.wire.v1.AdminResponse.DeclaredAddressesEntry
-	nil,                       // 16: qgraph.wire.v1.AdminResponse.ShardBytesEntry
-	nil,                       // 17: qgraph.wire.v1.Revocations.GenerationsEntry
-	nil,                       // 18: qgraph.wire.v1.Revocations.ReservationsEntry
-	(*Layout)(nil),            // 19: qgraph.wire.v1.Layout
-	(*FunctionRequest)(nil),   // 20: qgraph.wire.v1.FunctionRequest
-	(*MetadataCondition)(nil), // 21: qgraph.wire.v1.MetadataCondition
-	(*MetadataExchange)(nil),  // 22: qgraph.wire.v1.MetadataExchange
-	(*ServerInfo)(nil),        // 23: qgraph.wire.v1.ServerInfo
-	(*ClusterRoleChange)(nil), // 24: qgraph.wire.v1.ClusterRoleChange
-	(*RemoteCluster)(nil),     // 25: qgraph.wire.v1.RemoteCluster
-	(*ChangeRetention)(nil),   // 26: qgraph.wire.v1.ChangeRetention
-	(*FunctionResponse)(nil),  // 27: qgraph.wire.v1.FunctionResponse
-	(*Metadata)(nil),          // 28: qgraph.wire.v1.Metadata
-	(*NodeStatus)(nil),        // 29: qgraph.wire.v1.NodeStatus
-	(*Role)(nil),              // 30: qgraph.wire.v1.Role
-	(*Ballot)(nil),            // 31: qgraph.wire.v1.Ballot
+	(*ZoneList)(nil),          // 2: qgraph.wire.v1.ZoneList
+	(*AdminResponse)(nil),     // 3: qgraph.wire.v1.AdminResponse
+	(*RebalancingStatus)(nil), // 4: qgraph.wire.v1.RebalancingStatus
+	(*InitState)(nil),         // 5: qgraph.wire.v1.InitState
+	(*RestoreRequest)(nil),    // 6: qgraph.wire.v1.RestoreRequest
+	(*Promotion)(nil),         // 7: qgraph.wire.v1.Promotion
+	(*Revocations)(nil),       // 8: qgraph.wire.v1.Revocations
+	(*RoleChange)(nil),        // 9: qgraph.wire.v1.RoleChange
+	(*RevocationChange)(nil),  // 10: qgraph.wire.v1.RevocationChange
+	(*DigestRequest)(nil),     // 11: qgraph.wire.v1.DigestRequest
+	(*Digest)(nil),            // 12: qgraph.wire.v1.Digest
+	(*ItemDigest)(nil),        // 13: qgraph.wire.v1.ItemDigest
+	(*ForgetProposal)(nil),    // 14: qgraph.wire.v1.ForgetProposal
+	(*ForgetState)(nil),       // 15: qgraph.wire.v1.ForgetState
+	nil,                       // 16: qgraph.wire.v1.AdminResponse.DeclaredAddressesEntry
+	nil,                       // 17: qgraph.wire.v1.AdminResponse.ShardBytesEntry
+	nil,                       // 18: qgraph.wire.v1.Revocations.GenerationsEntry
+	nil,                       // 19: qgraph.wire.v1.Revocations.ReservationsEntry
+	(*Layout)(nil),            // 20: qgraph.wire.v1.Layout
+	(*FunctionRequest)(nil),   // 21: qgraph.wire.v1.FunctionRequest
+	(*MetadataCondition)(nil), // 22: qgraph.wire.v1.MetadataCondition
+	(*MetadataExchange)(nil),  // 23: qgraph.wire.v1.MetadataExchange
+	(*ServerInfo)(nil),        // 24: qgraph.wire.v1.ServerInfo
+	(*ClusterRoleChange)(nil), // 25: qgraph.wire.v1.ClusterRoleChange
+	(*RemoteCluster)(nil),     // 26: qgraph.wire.v1.RemoteCluster
+	(*ChangeRetention)(nil),   // 27: qgraph.wire.v1.ChangeRetention
+	(*FunctionResponse)(nil),  // 28: qgraph.wire.v1.FunctionResponse
+	(*Metadata)(nil),          // 29: qgraph.wire.v1.Metadata
+	(*NodeStatus)(nil),        // 30: qgraph.wire.v1.NodeStatus
+	(*Role)(nil),              // 31: qgraph.wire.v1.Role
+	(*Ballot)(nil),            // 32: qgraph.wire.v1.Ballot
 }
 var file_qgraph_wire_v1_admin_proto_depIdxs = []int32{
-	19, // 0: qgraph.wire.v1.AdminRequest.init:type_name -> qgraph.wire.v1.Layout
-	7,  // 1: qgraph.wire.v1.AdminRequest.exchange_revocations:type_name -> qgraph.wire.v1.Revocations
-	9,  // 2: qgraph.wire.v1.AdminRequest.change_revocation:type_name -> qgraph.wire.v1.RevocationChange
-	20, // 3: qgraph.wire.v1.AdminRequest.functions:type_name -> qgraph.wire.v1.FunctionRequest
-	8,  // 4: qgraph.wire.v1.AdminRequest.change_role:type_name -> qgraph.wire.v1.RoleChange
-	21, // 5: qgraph.wire.v1.AdminRequest.metadata_condition:type_name -> qgraph.wire.v1.MetadataCondition
-	22, // 6: qgraph.wire.v1.AdminRequest.exchange_metadata:type_name -> qgraph.wire.v1.MetadataExchange
-	23, // 7: qgraph.wire.v1.AdminRequest.join:type_name -> qgraph.wire.v1.ServerInfo
-	13, // 8: qgraph.wire.v1.AdminRequest.forget_proposal:type_name -> qgraph.wire.v1.ForgetProposal
-	19, // 9: qgraph.wire.v1.AdminRequest.merge_layout:type_name -> qgraph.wire.v1.Layout
-	5,  // 10: qgraph.wire.v1.AdminRequest.restore:type_name -> qgraph.wire.v1.RestoreRequest
-	6,  // 11: qgraph.wire.v1.AdminRequest.promote:type_name -> qgraph.wire.v1.Promotion
-	24, // 12: qgraph.wire.v1.AdminRequest.change_cluster_role:type_name -> qgraph.wire.v1.ClusterRoleChange
-	25, // 13: qgraph.wire.v1.AdminRequest.fence:type_name -> qgraph.wire.v1.RemoteCluster
-	26, // 14: qgraph.wire.v1.AdminRequest.set_change_retention:type_name -> qgraph.wire.v1.ChangeRetention
-	10, // 15: qgraph.wire.v1.AdminRequest.start_digest:type_name -> qgraph.wire.v1.DigestRequest
-	10, // 16: qgraph.wire.v1.AdminRequest.get_digest:type_name -> qgraph.wire.v1.DigestRequest
-	19, // 17: qgraph.wire.v1.AdminResponse.layout:type_name -> qgraph.wire.v1.Layout
-	7,  // 18: qgraph.wire.v1.AdminResponse.revocations:type_name -> qgraph.wire.v1.Revocations
-	27, // 19: qgraph.wire.v1.AdminResponse.functions:type_name -> qgraph.wire.v1.FunctionResponse
-	28, // 20: qgraph.wire.v1.AdminResponse.metadata:type_name -> qgraph.wire.v1.Metadata
-	29, // 21: qgraph.wire.v1.AdminResponse.status:type_name -> qgraph.wire.v1.NodeStatus
-	4,  // 22: qgraph.wire.v1.AdminResponse.init_state:type_name -> qgraph.wire.v1.InitState
-	15, // 23: qgraph.wire.v1.AdminResponse.declared_addresses:type_name -> qgraph.wire.v1.AdminResponse.DeclaredAddressesEntry
-	3,  // 24: qgraph.wire.v1.AdminResponse.rebalancing:type_name -> qgraph.wire.v1.RebalancingStatus
-	16, // 25: qgraph.wire.v1.AdminResponse.shard_bytes:type_name -> qgraph.wire.v1.AdminResponse.ShardBytesEntry
-	14, // 26: qgraph.wire.v1.AdminResponse.forget_state:type_name -> qgraph.wire.v1.ForgetState
-	11, // 27: qgraph.wire.v1.AdminResponse.digest:type_name -> qgraph.wire.v1.Digest
-	0,  // 28: qgraph.wire.v1.RestoreRequest.step:type_name -> qgraph.wire.v1.RestoreStep
-	17, // 29: qgraph.wire.v1.Revocations.generations:type_name -> qgraph.wire.v1.Revocations.GenerationsEntry
-	18, // 30: qgraph.wire.v1.Revocations.reservations:type_name -> qgraph.wire.v1.Revocations.ReservationsEntry
-	30, // 31: qgraph.wire.v1.RoleChange.role:type_name -> qgraph.wire.v1.Role
-	12, // 32: qgraph.wire.v1.Digest.items:type_name -> qgraph.wire.v1.ItemDigest
-	31, // 33: qgraph.wire.v1.ForgetProposal.ballot:type_name -> qgraph.wire.v1.Ballot
-	31, // 34: qgraph.wire.v1.ForgetState.promise:type_name -> qgraph.wire.v1.Ballot
-	13, // 35: qgraph.wire.v1.ForgetState.accepted:type_name -> qgraph.wire.v1.ForgetProposal
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	20, // 0: qgraph.wire.v1.AdminRequest.init:type_name -> qgraph.wire.v1.Layout
+	8,  // 1: qgraph.wire.v1.AdminRequest.exchange_revocations:type_name -> qgraph.wire.v1.Revocations
+	10, // 2: qgraph.wire.v1.AdminRequest.change_revocation:type_name -> qgraph.wire.v1.RevocationChange
+	21, // 3: qgraph.wire.v1.AdminRequest.functions:type_name -> qgraph.wire.v1.FunctionRequest
+	9,  // 4: qgraph.wire.v1.AdminRequest.change_role:type_name -> qgraph.wire.v1.RoleChange
+	22, // 5: qgraph.wire.v1.AdminRequest.metadata_condition:type_name -> qgraph.wire.v1.MetadataCondition
+	23, // 6: qgraph.wire.v1.AdminRequest.exchange_metadata:type_name -> qgraph.wire.v1.MetadataExchange
+	24, // 7: qgraph.wire.v1.AdminRequest.join:type_name -> qgraph.wire.v1.ServerInfo
+	14, // 8: qgraph.wire.v1.AdminRequest.forget_proposal:type_name -> qgraph.wire.v1.ForgetProposal
+	2,  // 9: qgraph.wire.v1.AdminRequest.prefer_zones:type_name -> qgraph.wire.v1.ZoneList
+	20, // 10: qgraph.wire.v1.AdminRequest.merge_layout:type_name -> qgraph.wire.v1.Layout
+	6,  // 11: qgraph.wire.v1.AdminRequest.restore:type_name -> qgraph.wire.v1.RestoreRequest
+	7,  // 12: qgraph.wire.v1.AdminRequest.promote:type_name -> qgraph.wire.v1.Promotion
+	25, // 13: qgraph.wire.v1.AdminRequest.change_cluster_role:type_name -> qgraph.wire.v1.ClusterRoleChange
+	26, // 14: qgraph.wire.v1.AdminRequest.fence:type_name -> qgraph.wire.v1.RemoteCluster
+	27, // 15: qgraph.wire.v1.AdminRequest.set_change_retention:type_name -> qgraph.wire.v1.ChangeRetention
+	11, // 16: qgraph.wire.v1.AdminRequest.start_digest:type_name -> qgraph.wire.v1.DigestRequest
+	11, // 17: qgraph.wire.v1.AdminRequest.get_digest:type_name -> qgraph.wire.v1.DigestRequest
+	20, // 18: qgraph.wire.v1.AdminResponse.layout:type_name -> qgraph.wire.v1.Layout
+	8,  // 19: qgraph.wire.v1.AdminResponse.revocations:type_name -> qgraph.wire.v1.Revocations
+	28, // 20: qgraph.wire.v1.AdminResponse.functions:type_name -> qgraph.wire.v1.FunctionResponse
+	29, // 21: qgraph.wire.v1.AdminResponse.metadata:type_name -> qgraph.wire.v1.Metadata
+	30, // 22: qgraph.wire.v1.AdminResponse.status:type_name -> qgraph.wire.v1.NodeStatus
+	5,  // 23: qgraph.wire.v1.AdminResponse.init_state:type_name -> qgraph.wire.v1.InitState
+	16, // 24: qgraph.wire.v1.AdminResponse.declared_addresses:type_name -> qgraph.wire.v1.AdminResponse.DeclaredAddressesEntry
+	4,  // 25: qgraph.wire.v1.AdminResponse.rebalancing:type_name -> qgraph.wire.v1.RebalancingStatus
+	17, // 26: qgraph.wire.v1.AdminResponse.shard_bytes:type_name -> qgraph.wire.v1.AdminResponse.ShardBytesEntry
+	15, // 27: qgraph.wire.v1.AdminResponse.forget_state:type_name -> qgraph.wire.v1.ForgetState
+	12, // 28: qgraph.wire.v1.AdminResponse.digest:type_name -> qgraph.wire.v1.Digest
+	0,  // 29: qgraph.wire.v1.RestoreRequest.step:type_name -> qgraph.wire.v1.RestoreStep
+	18, // 30: qgraph.wire.v1.Revocations.generations:type_name -> qgraph.wire.v1.Revocations.GenerationsEntry
+	19, // 31: qgraph.wire.v1.Revocations.reservations:type_name -> qgraph.wire.v1.Revocations.ReservationsEntry
+	31, // 32: qgraph.wire.v1.RoleChange.role:type_name -> qgraph.wire.v1.Role
+	13, // 33: qgraph.wire.v1.Digest.items:type_name -> qgraph.wire.v1.ItemDigest
+	32, // 34: qgraph.wire.v1.ForgetProposal.ballot:type_name -> qgraph.wire.v1.Ballot
+	32, // 35: qgraph.wire.v1.ForgetState.promise:type_name -> qgraph.wire.v1.Ballot
+	14, // 36: qgraph.wire.v1.ForgetState.accepted:type_name -> qgraph.wire.v1.ForgetProposal
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_admin_proto_init() }
@@ -1641,7 +1698,7 @@ func file_qgraph_wire_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qgraph_wire_v1_admin_proto_rawDesc), len(file_qgraph_wire_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -253,6 +253,7 @@ type Welcome struct {
 	IsUnhealthySessionServer bool              `protobuf:"varint,12,opt,name=is_unhealthy_session_server,json=isUnhealthySessionServer,proto3" json:"is_unhealthy_session_server,omitempty"` // see ResponseBatch
 	HttpAddresses            []string          `protobuf:"bytes,7,rep,name=http_addresses,json=httpAddresses,proto3" json:"http_addresses,omitempty"`                                        // the same, for a client that connects by WebSocket
 	Server                   uint32            `protobuf:"varint,90,opt,name=server,proto3" json:"server,omitempty"`                                                                         // the ID of this server
+	PreferredZone            *ZoneServers      `protobuf:"bytes,320,opt,name=preferred_zone,json=preferredZone,proto3" json:"preferred_zone,omitempty"`                                      // unset if no zone is preferred
 	IdempotencyPrefix        string            `protobuf:"bytes,8,opt,name=idempotency_prefix,json=idempotencyPrefix,proto3" json:"idempotency_prefix,omitempty"`                            // starts the keys of the principal's idempotency records
 	CredentialLifetimeMs     uint64            `protobuf:"varint,180,opt,name=credential_lifetime_ms,json=credentialLifetimeMs,proto3" json:"credential_lifetime_ms,omitempty"`              // until the server closes the connection, unless it gets renew_token; 0: unlimited
 	ClusterVersion           uint32            `protobuf:"varint,9,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`                                    // 0 from a server before version 3
@@ -407,6 +408,13 @@ func (x *Welcome) GetServer() uint32 {
 		return x.Server
 	}
 	return 0
+}
+
+func (x *Welcome) GetPreferredZone() *ZoneServers {
+	if x != nil {
+		return x.PreferredZone
+	}
+	return nil
 }
 
 func (x *Welcome) GetIdempotencyPrefix() string {
@@ -601,8 +609,9 @@ type ResponseBatch struct {
 	WatchFrames              []*WatchFrame `protobuf:"bytes,15,rep,name=watch_frames,json=watchFrames,proto3" json:"watch_frames,omitempty"`
 	UnresponsiveServers      []uint32      `protobuf:"varint,90,rep,packed,name=unresponsive_servers,json=unresponsiveServers,proto3" json:"unresponsive_servers,omitempty"` // the IDs of the servers that this one thinks have failed
 	// Unless addresses is empty, these replace those of the Welcome.
-	Addresses     []string `protobuf:"bytes,91,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	HttpAddresses []string `protobuf:"bytes,92,rep,name=http_addresses,json=httpAddresses,proto3" json:"http_addresses,omitempty"`
+	Addresses     []string     `protobuf:"bytes,91,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	HttpAddresses []string     `protobuf:"bytes,92,rep,name=http_addresses,json=httpAddresses,proto3" json:"http_addresses,omitempty"`
+	PreferredZone *ZoneServers `protobuf:"bytes,320,opt,name=preferred_zone,json=preferredZone,proto3" json:"preferred_zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -707,6 +716,74 @@ func (x *ResponseBatch) GetHttpAddresses() []string {
 	return nil
 }
 
+func (x *ResponseBatch) GetPreferredZone() *ZoneServers {
+	if x != nil {
+		return x.PreferredZone
+	}
+	return nil
+}
+
+// ZoneServers are the servers of the zone that has the leaders. A client should have its session there.
+type ZoneServers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ids           []uint32               `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	Addresses     []string               `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	HttpAddresses []string               `protobuf:"bytes,3,rep,name=http_addresses,json=httpAddresses,proto3" json:"http_addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ZoneServers) Reset() {
+	*x = ZoneServers{}
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ZoneServers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ZoneServers) ProtoMessage() {}
+
+func (x *ZoneServers) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ZoneServers.ProtoReflect.Descriptor instead.
+func (*ZoneServers) Descriptor() ([]byte, []int) {
+	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ZoneServers) GetIds() []uint32 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *ZoneServers) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *ZoneServers) GetHttpAddresses() []string {
+	if x != nil {
+		return x.HttpAddresses
+	}
+	return nil
+}
+
 type Request struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Id         uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -743,7 +820,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[7]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +832,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[7]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +845,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{7}
+	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Request) GetId() uint64 {
@@ -1128,7 +1205,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1217,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1230,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{8}
+	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Response) GetId() uint64 {
@@ -1360,14 +1437,14 @@ type Routes struct {
 	Self          uint32                 `protobuf:"varint,2,opt,name=self,proto3" json:"self,omitempty"`                                     // the sender
 	Leaders       []uint32               `protobuf:"varint,3,rep,packed,name=leaders,proto3" json:"leaders,omitempty"`                        // by shard
 	Replicas      []uint32               `protobuf:"varint,4,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`                      // replica_count per shard
-	ReplicaCount  uint32                 `protobuf:"varint,5,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"` // 0 if every server has every shard
+	ReplicaCount  uint32                 `protobuf:"varint,5,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"` // 0 if every server has every shard, or zones are preferred
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Routes) Reset() {
 	*x = Routes{}
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1456,7 @@ func (x *Routes) String() string {
 func (*Routes) ProtoMessage() {}
 
 func (x *Routes) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1469,7 @@ func (x *Routes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes.ProtoReflect.Descriptor instead.
 func (*Routes) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{9}
+	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Routes) GetAddresses() []string {
@@ -1463,7 +1540,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1552,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1565,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{10}
+	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadRequest) GetKeys() []string {
@@ -1611,7 +1688,7 @@ type ValidateRequest struct {
 
 func (x *ValidateRequest) Reset() {
 	*x = ValidateRequest{}
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[11]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1700,7 @@ func (x *ValidateRequest) String() string {
 func (*ValidateRequest) ProtoMessage() {}
 
 func (x *ValidateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[11]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1713,7 @@ func (x *ValidateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidateRequest.ProtoReflect.Descriptor instead.
 func (*ValidateRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{11}
+	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ValidateRequest) GetParts() []*Part {
@@ -1687,7 +1764,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1776,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1789,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{12}
+	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ResolveRequest) GetAttemptTime() uint64 {
@@ -1752,7 +1829,7 @@ type TraverseRequest struct {
 
 func (x *TraverseRequest) Reset() {
 	*x = TraverseRequest{}
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[13]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1841,7 @@ func (x *TraverseRequest) String() string {
 func (*TraverseRequest) ProtoMessage() {}
 
 func (x *TraverseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[13]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1854,7 @@ func (x *TraverseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraverseRequest.ProtoReflect.Descriptor instead.
 func (*TraverseRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{13}
+	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TraverseRequest) GetKeys() []string {
@@ -1849,7 +1926,7 @@ type Acknowledge struct {
 
 func (x *Acknowledge) Reset() {
 	*x = Acknowledge{}
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[14]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +1938,7 @@ func (x *Acknowledge) String() string {
 func (*Acknowledge) ProtoMessage() {}
 
 func (x *Acknowledge) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[14]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +1951,7 @@ func (x *Acknowledge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledge.ProtoReflect.Descriptor instead.
 func (*Acknowledge) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{14}
+	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Acknowledge) GetAttemptTime() uint64 {
@@ -1910,7 +1987,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[15]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1922,7 +1999,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[15]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1935,7 +2012,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{15}
+	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Release) GetTransaction() uint64 {
@@ -1977,7 +2054,7 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12#\n" +
 	"\rtarget_server\x18\x05 \x01(\rR\ftargetServer\x12%\n" +
 	"\x0ebinary_version\x18( \x01(\rR\rbinaryVersion\x12.\n" +
-	"\x13is_address_declared\x18) \x01(\bR\x11isAddressDeclared\"\x8c\a\n" +
+	"\x13is_address_declared\x18) \x01(\bR\x11isAddressDeclared\"\xd1\a\n" +
 	"\aWelcome\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x121\n" +
 	"\afailure\x18\x02 \x01(\v2\x17.qgraph.wire.v1.FailureR\afailure\x12\x1d\n" +
@@ -1997,7 +2074,8 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\x12has_advisory_locks\x18, \x01(\bR\x10hasAdvisoryLocks\x12=\n" +
 	"\x1bis_unhealthy_session_server\x18\f \x01(\bR\x18isUnhealthySessionServer\x12%\n" +
 	"\x0ehttp_addresses\x18\a \x03(\tR\rhttpAddresses\x12\x16\n" +
-	"\x06server\x18Z \x01(\rR\x06server\x12-\n" +
+	"\x06server\x18Z \x01(\rR\x06server\x12C\n" +
+	"\x0epreferred_zone\x18\xc0\x02 \x01(\v2\x1b.qgraph.wire.v1.ZoneServersR\rpreferredZone\x12-\n" +
 	"\x12idempotency_prefix\x18\b \x01(\tR\x11idempotencyPrefix\x125\n" +
 	"\x16credential_lifetime_ms\x18\xb4\x01 \x01(\x04R\x14credentialLifetimeMs\x12'\n" +
 	"\x0fcluster_version\x18\t \x01(\rR\x0eclusterVersion\x1aB\n" +
@@ -2012,7 +2090,7 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\x0fRequestEnvelope\x12\x1a\n" +
 	"\brequests\x18\x01 \x03(\fR\brequests\"\x1f\n" +
 	"\rRequestHeader\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"\xd5\x03\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"\x9a\x04\n" +
 	"\rResponseBatch\x12 \n" +
 	"\vwoken_waits\x18\x82\x01 \x03(\x06R\n" +
 	"wokenWaits\x126\n" +
@@ -2024,7 +2102,12 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\fwatch_frames\x18\x0f \x03(\v2\x1a.qgraph.wire.v1.WatchFrameR\vwatchFrames\x121\n" +
 	"\x14unresponsive_servers\x18Z \x03(\rR\x13unresponsiveServers\x12\x1c\n" +
 	"\taddresses\x18[ \x03(\tR\taddresses\x12%\n" +
-	"\x0ehttp_addresses\x18\\ \x03(\tR\rhttpAddresses\"\x87\t\n" +
+	"\x0ehttp_addresses\x18\\ \x03(\tR\rhttpAddresses\x12C\n" +
+	"\x0epreferred_zone\x18\xc0\x02 \x01(\v2\x1b.qgraph.wire.v1.ZoneServersR\rpreferredZone\"d\n" +
+	"\vZoneServers\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\rR\x03ids\x12\x1c\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\x12%\n" +
+	"\x0ehttp_addresses\x18\x03 \x03(\tR\rhttpAddresses\"\x87\t\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vclient_time\x18\x0e \x01(\x04R\n" +
@@ -2154,7 +2237,7 @@ func file_qgraph_wire_v1_client_proto_rawDescGZIP() []byte {
 }
 
 var file_qgraph_wire_v1_client_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_qgraph_wire_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_qgraph_wire_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_qgraph_wire_v1_client_proto_goTypes = []any{
 	(ReadMode)(0),            // 0: qgraph.wire.v1.ReadMode
 	(*Hello)(nil),            // 1: qgraph.wire.v1.Hello
@@ -2164,95 +2247,98 @@ var file_qgraph_wire_v1_client_proto_goTypes = []any{
 	(*RequestEnvelope)(nil),  // 5: qgraph.wire.v1.RequestEnvelope
 	(*RequestHeader)(nil),    // 6: qgraph.wire.v1.RequestHeader
 	(*ResponseBatch)(nil),    // 7: qgraph.wire.v1.ResponseBatch
-	(*Request)(nil),          // 8: qgraph.wire.v1.Request
-	(*Response)(nil),         // 9: qgraph.wire.v1.Response
-	(*Routes)(nil),           // 10: qgraph.wire.v1.Routes
-	(*ReadRequest)(nil),      // 11: qgraph.wire.v1.ReadRequest
-	(*ValidateRequest)(nil),  // 12: qgraph.wire.v1.ValidateRequest
-	(*ResolveRequest)(nil),   // 13: qgraph.wire.v1.ResolveRequest
-	(*TraverseRequest)(nil),  // 14: qgraph.wire.v1.TraverseRequest
-	(*Acknowledge)(nil),      // 15: qgraph.wire.v1.Acknowledge
-	(*Release)(nil),          // 16: qgraph.wire.v1.Release
-	nil,                      // 17: qgraph.wire.v1.Welcome.ServerAddressesEntry
-	(*Failure)(nil),          // 18: qgraph.wire.v1.Failure
-	(*WatchFrame)(nil),       // 19: qgraph.wire.v1.WatchFrame
-	(*Commit)(nil),           // 20: qgraph.wire.v1.Commit
-	(*ScanRequest)(nil),      // 21: qgraph.wire.v1.ScanRequest
-	(*QueryRequest)(nil),     // 22: qgraph.wire.v1.QueryRequest
-	(*AdminRequest)(nil),     // 23: qgraph.wire.v1.AdminRequest
-	(*IndexCatalog)(nil),     // 24: qgraph.wire.v1.IndexCatalog
-	(*IndexRequest)(nil),     // 25: qgraph.wire.v1.IndexRequest
-	(*WatchRequest)(nil),     // 26: qgraph.wire.v1.WatchRequest
-	(*SnapshotRequest)(nil),  // 27: qgraph.wire.v1.SnapshotRequest
-	(*FeedRequest)(nil),      // 28: qgraph.wire.v1.FeedRequest
-	(*CallRequest)(nil),      // 29: qgraph.wire.v1.CallRequest
-	(*LockRequest)(nil),      // 30: qgraph.wire.v1.LockRequest
-	(*Item)(nil),             // 31: qgraph.wire.v1.Item
-	(*Redirect)(nil),         // 32: qgraph.wire.v1.Redirect
-	(*IndexResponse)(nil),    // 33: qgraph.wire.v1.IndexResponse
-	(*IndexedPrefixes)(nil),  // 34: qgraph.wire.v1.IndexedPrefixes
-	(*RangeRead)(nil),        // 35: qgraph.wire.v1.RangeRead
-	(*QueryResult)(nil),      // 36: qgraph.wire.v1.QueryResult
-	(*AdminResponse)(nil),    // 37: qgraph.wire.v1.AdminResponse
-	(*CallResult)(nil),       // 38: qgraph.wire.v1.CallResult
-	(*SnapshotResponse)(nil), // 39: qgraph.wire.v1.SnapshotResponse
-	(*FeedResponse)(nil),     // 40: qgraph.wire.v1.FeedResponse
-	(*LockGrant)(nil),        // 41: qgraph.wire.v1.LockGrant
-	(*ScannedPage)(nil),      // 42: qgraph.wire.v1.ScannedPage
-	(*RefreshResult)(nil),    // 43: qgraph.wire.v1.RefreshResult
-	(*Part)(nil),             // 44: qgraph.wire.v1.Part
-	(*RefreshOptions)(nil),   // 45: qgraph.wire.v1.RefreshOptions
-	(*Marker)(nil),           // 46: qgraph.wire.v1.Marker
+	(*ZoneServers)(nil),      // 8: qgraph.wire.v1.ZoneServers
+	(*Request)(nil),          // 9: qgraph.wire.v1.Request
+	(*Response)(nil),         // 10: qgraph.wire.v1.Response
+	(*Routes)(nil),           // 11: qgraph.wire.v1.Routes
+	(*ReadRequest)(nil),      // 12: qgraph.wire.v1.ReadRequest
+	(*ValidateRequest)(nil),  // 13: qgraph.wire.v1.ValidateRequest
+	(*ResolveRequest)(nil),   // 14: qgraph.wire.v1.ResolveRequest
+	(*TraverseRequest)(nil),  // 15: qgraph.wire.v1.TraverseRequest
+	(*Acknowledge)(nil),      // 16: qgraph.wire.v1.Acknowledge
+	(*Release)(nil),          // 17: qgraph.wire.v1.Release
+	nil,                      // 18: qgraph.wire.v1.Welcome.ServerAddressesEntry
+	(*Failure)(nil),          // 19: qgraph.wire.v1.Failure
+	(*WatchFrame)(nil),       // 20: qgraph.wire.v1.WatchFrame
+	(*Commit)(nil),           // 21: qgraph.wire.v1.Commit
+	(*ScanRequest)(nil),      // 22: qgraph.wire.v1.ScanRequest
+	(*QueryRequest)(nil),     // 23: qgraph.wire.v1.QueryRequest
+	(*AdminRequest)(nil),     // 24: qgraph.wire.v1.AdminRequest
+	(*IndexCatalog)(nil),     // 25: qgraph.wire.v1.IndexCatalog
+	(*IndexRequest)(nil),     // 26: qgraph.wire.v1.IndexRequest
+	(*WatchRequest)(nil),     // 27: qgraph.wire.v1.WatchRequest
+	(*SnapshotRequest)(nil),  // 28: qgraph.wire.v1.SnapshotRequest
+	(*FeedRequest)(nil),      // 29: qgraph.wire.v1.FeedRequest
+	(*CallRequest)(nil),      // 30: qgraph.wire.v1.CallRequest
+	(*LockRequest)(nil),      // 31: qgraph.wire.v1.LockRequest
+	(*Item)(nil),             // 32: qgraph.wire.v1.Item
+	(*Redirect)(nil),         // 33: qgraph.wire.v1.Redirect
+	(*IndexResponse)(nil),    // 34: qgraph.wire.v1.IndexResponse
+	(*IndexedPrefixes)(nil),  // 35: qgraph.wire.v1.IndexedPrefixes
+	(*RangeRead)(nil),        // 36: qgraph.wire.v1.RangeRead
+	(*QueryResult)(nil),      // 37: qgraph.wire.v1.QueryResult
+	(*AdminResponse)(nil),    // 38: qgraph.wire.v1.AdminResponse
+	(*CallResult)(nil),       // 39: qgraph.wire.v1.CallResult
+	(*SnapshotResponse)(nil), // 40: qgraph.wire.v1.SnapshotResponse
+	(*FeedResponse)(nil),     // 41: qgraph.wire.v1.FeedResponse
+	(*LockGrant)(nil),        // 42: qgraph.wire.v1.LockGrant
+	(*ScannedPage)(nil),      // 43: qgraph.wire.v1.ScannedPage
+	(*RefreshResult)(nil),    // 44: qgraph.wire.v1.RefreshResult
+	(*Part)(nil),             // 45: qgraph.wire.v1.Part
+	(*RefreshOptions)(nil),   // 46: qgraph.wire.v1.RefreshOptions
+	(*Marker)(nil),           // 47: qgraph.wire.v1.Marker
 }
 var file_qgraph_wire_v1_client_proto_depIdxs = []int32{
 	2,  // 0: qgraph.wire.v1.Hello.peer:type_name -> qgraph.wire.v1.PeerHello
-	18, // 1: qgraph.wire.v1.Welcome.failure:type_name -> qgraph.wire.v1.Failure
-	17, // 2: qgraph.wire.v1.Welcome.server_addresses:type_name -> qgraph.wire.v1.Welcome.ServerAddressesEntry
-	8,  // 3: qgraph.wire.v1.RequestBatch.requests:type_name -> qgraph.wire.v1.Request
-	15, // 4: qgraph.wire.v1.RequestBatch.acknowledgements:type_name -> qgraph.wire.v1.Acknowledge
-	16, // 5: qgraph.wire.v1.RequestBatch.releases:type_name -> qgraph.wire.v1.Release
-	9,  // 6: qgraph.wire.v1.ResponseBatch.responses:type_name -> qgraph.wire.v1.Response
-	19, // 7: qgraph.wire.v1.ResponseBatch.watch_frames:type_name -> qgraph.wire.v1.WatchFrame
-	11, // 8: qgraph.wire.v1.Request.read:type_name -> qgraph.wire.v1.ReadRequest
-	20, // 9: qgraph.wire.v1.Request.commit:type_name -> qgraph.wire.v1.Commit
-	12, // 10: qgraph.wire.v1.Request.validate:type_name -> qgraph.wire.v1.ValidateRequest
-	13, // 11: qgraph.wire.v1.Request.resolve:type_name -> qgraph.wire.v1.ResolveRequest
-	21, // 12: qgraph.wire.v1.Request.scan:type_name -> qgraph.wire.v1.ScanRequest
-	14, // 13: qgraph.wire.v1.Request.traverse:type_name -> qgraph.wire.v1.TraverseRequest
-	22, // 14: qgraph.wire.v1.Request.query:type_name -> qgraph.wire.v1.QueryRequest
-	23, // 15: qgraph.wire.v1.Request.admin:type_name -> qgraph.wire.v1.AdminRequest
-	24, // 16: qgraph.wire.v1.Request.install_catalog:type_name -> qgraph.wire.v1.IndexCatalog
-	25, // 17: qgraph.wire.v1.Request.indexes:type_name -> qgraph.wire.v1.IndexRequest
-	26, // 18: qgraph.wire.v1.Request.watch:type_name -> qgraph.wire.v1.WatchRequest
-	27, // 19: qgraph.wire.v1.Request.snapshot:type_name -> qgraph.wire.v1.SnapshotRequest
-	28, // 20: qgraph.wire.v1.Request.feed:type_name -> qgraph.wire.v1.FeedRequest
-	29, // 21: qgraph.wire.v1.Request.call:type_name -> qgraph.wire.v1.CallRequest
-	30, // 22: qgraph.wire.v1.Request.lock:type_name -> qgraph.wire.v1.LockRequest
-	18, // 23: qgraph.wire.v1.Response.failure:type_name -> qgraph.wire.v1.Failure
-	31, // 24: qgraph.wire.v1.Response.items:type_name -> qgraph.wire.v1.Item
-	31, // 25: qgraph.wire.v1.Response.referents:type_name -> qgraph.wire.v1.Item
-	32, // 26: qgraph.wire.v1.Response.redirects:type_name -> qgraph.wire.v1.Redirect
-	33, // 27: qgraph.wire.v1.Response.indexes:type_name -> qgraph.wire.v1.IndexResponse
-	34, // 28: qgraph.wire.v1.Response.indexed_prefixes:type_name -> qgraph.wire.v1.IndexedPrefixes
-	35, // 29: qgraph.wire.v1.Response.range:type_name -> qgraph.wire.v1.RangeRead
-	36, // 30: qgraph.wire.v1.Response.query:type_name -> qgraph.wire.v1.QueryResult
-	37, // 31: qgraph.wire.v1.Response.admin:type_name -> qgraph.wire.v1.AdminResponse
-	38, // 32: qgraph.wire.v1.Response.call:type_name -> qgraph.wire.v1.CallResult
-	39, // 33: qgraph.wire.v1.Response.snapshot:type_name -> qgraph.wire.v1.SnapshotResponse
-	40, // 34: qgraph.wire.v1.Response.feed:type_name -> qgraph.wire.v1.FeedResponse
-	10, // 35: qgraph.wire.v1.Response.routes:type_name -> qgraph.wire.v1.Routes
-	41, // 36: qgraph.wire.v1.Response.grant:type_name -> qgraph.wire.v1.LockGrant
-	42, // 37: qgraph.wire.v1.Response.pages:type_name -> qgraph.wire.v1.ScannedPage
-	43, // 38: qgraph.wire.v1.Response.refresh:type_name -> qgraph.wire.v1.RefreshResult
-	0,  // 39: qgraph.wire.v1.ReadRequest.mode:type_name -> qgraph.wire.v1.ReadMode
-	44, // 40: qgraph.wire.v1.ValidateRequest.parts:type_name -> qgraph.wire.v1.Part
-	45, // 41: qgraph.wire.v1.ValidateRequest.refresh:type_name -> qgraph.wire.v1.RefreshOptions
-	46, // 42: qgraph.wire.v1.ValidateRequest.unchanged_since:type_name -> qgraph.wire.v1.Marker
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	19, // 1: qgraph.wire.v1.Welcome.failure:type_name -> qgraph.wire.v1.Failure
+	18, // 2: qgraph.wire.v1.Welcome.server_addresses:type_name -> qgraph.wire.v1.Welcome.ServerAddressesEntry
+	8,  // 3: qgraph.wire.v1.Welcome.preferred_zone:type_name -> qgraph.wire.v1.ZoneServers
+	9,  // 4: qgraph.wire.v1.RequestBatch.requests:type_name -> qgraph.wire.v1.Request
+	16, // 5: qgraph.wire.v1.RequestBatch.acknowledgements:type_name -> qgraph.wire.v1.Acknowledge
+	17, // 6: qgraph.wire.v1.RequestBatch.releases:type_name -> qgraph.wire.v1.Release
+	10, // 7: qgraph.wire.v1.ResponseBatch.responses:type_name -> qgraph.wire.v1.Response
+	20, // 8: qgraph.wire.v1.ResponseBatch.watch_frames:type_name -> qgraph.wire.v1.WatchFrame
+	8,  // 9: qgraph.wire.v1.ResponseBatch.preferred_zone:type_name -> qgraph.wire.v1.ZoneServers
+	12, // 10: qgraph.wire.v1.Request.read:type_name -> qgraph.wire.v1.ReadRequest
+	21, // 11: qgraph.wire.v1.Request.commit:type_name -> qgraph.wire.v1.Commit
+	13, // 12: qgraph.wire.v1.Request.validate:type_name -> qgraph.wire.v1.ValidateRequest
+	14, // 13: qgraph.wire.v1.Request.resolve:type_name -> qgraph.wire.v1.ResolveRequest
+	22, // 14: qgraph.wire.v1.Request.scan:type_name -> qgraph.wire.v1.ScanRequest
+	15, // 15: qgraph.wire.v1.Request.traverse:type_name -> qgraph.wire.v1.TraverseRequest
+	23, // 16: qgraph.wire.v1.Request.query:type_name -> qgraph.wire.v1.QueryRequest
+	24, // 17: qgraph.wire.v1.Request.admin:type_name -> qgraph.wire.v1.AdminRequest
+	25, // 18: qgraph.wire.v1.Request.install_catalog:type_name -> qgraph.wire.v1.IndexCatalog
+	26, // 19: qgraph.wire.v1.Request.indexes:type_name -> qgraph.wire.v1.IndexRequest
+	27, // 20: qgraph.wire.v1.Request.watch:type_name -> qgraph.wire.v1.WatchRequest
+	28, // 21: qgraph.wire.v1.Request.snapshot:type_name -> qgraph.wire.v1.SnapshotRequest
+	29, // 22: qgraph.wire.v1.Request.feed:type_name -> qgraph.wire.v1.FeedRequest
+	30, // 23: qgraph.wire.v1.Request.call:type_name -> qgraph.wire.v1.CallRequest
+	31, // 24: qgraph.wire.v1.Request.lock:type_name -> qgraph.wire.v1.LockRequest
+	19, // 25: qgraph.wire.v1.Response.failure:type_name -> qgraph.wire.v1.Failure
+	32, // 26: qgraph.wire.v1.Response.items:type_name -> qgraph.wire.v1.Item
+	32, // 27: qgraph.wire.v1.Response.referents:type_name -> qgraph.wire.v1.Item
+	33, // 28: qgraph.wire.v1.Response.redirects:type_name -> qgraph.wire.v1.Redirect
+	34, // 29: qgraph.wire.v1.Response.indexes:type_name -> qgraph.wire.v1.IndexResponse
+	35, // 30: qgraph.wire.v1.Response.indexed_prefixes:type_name -> qgraph.wire.v1.IndexedPrefixes
+	36, // 31: qgraph.wire.v1.Response.range:type_name -> qgraph.wire.v1.RangeRead
+	37, // 32: qgraph.wire.v1.Response.query:type_name -> qgraph.wire.v1.QueryResult
+	38, // 33: qgraph.wire.v1.Response.admin:type_name -> qgraph.wire.v1.AdminResponse
+	39, // 34: qgraph.wire.v1.Response.call:type_name -> qgraph.wire.v1.CallResult
+	40, // 35: qgraph.wire.v1.Response.snapshot:type_name -> qgraph.wire.v1.SnapshotResponse
+	41, // 36: qgraph.wire.v1.Response.feed:type_name -> qgraph.wire.v1.FeedResponse
+	11, // 37: qgraph.wire.v1.Response.routes:type_name -> qgraph.wire.v1.Routes
+	42, // 38: qgraph.wire.v1.Response.grant:type_name -> qgraph.wire.v1.LockGrant
+	43, // 39: qgraph.wire.v1.Response.pages:type_name -> qgraph.wire.v1.ScannedPage
+	44, // 40: qgraph.wire.v1.Response.refresh:type_name -> qgraph.wire.v1.RefreshResult
+	0,  // 41: qgraph.wire.v1.ReadRequest.mode:type_name -> qgraph.wire.v1.ReadMode
+	45, // 42: qgraph.wire.v1.ValidateRequest.parts:type_name -> qgraph.wire.v1.Part
+	46, // 43: qgraph.wire.v1.ValidateRequest.refresh:type_name -> qgraph.wire.v1.RefreshOptions
+	47, // 44: qgraph.wire.v1.ValidateRequest.unchanged_since:type_name -> qgraph.wire.v1.Marker
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_client_proto_init() }
@@ -2270,7 +2356,7 @@ func file_qgraph_wire_v1_client_proto_init() {
 	file_qgraph_wire_v1_snapshot_proto_init()
 	file_qgraph_wire_v1_view_proto_init()
 	file_qgraph_wire_v1_watch_proto_init()
-	file_qgraph_wire_v1_client_proto_msgTypes[7].OneofWrappers = []any{
+	file_qgraph_wire_v1_client_proto_msgTypes[8].OneofWrappers = []any{
 		(*Request_Read)(nil),
 		(*Request_Commit)(nil),
 		(*Request_Validate)(nil),
@@ -2295,7 +2381,7 @@ func file_qgraph_wire_v1_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qgraph_wire_v1_client_proto_rawDesc), len(file_qgraph_wire_v1_client_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -30,9 +30,10 @@ type Layout struct {
 	Restore            *Restore               `protobuf:"bytes,40,opt,name=restore,proto3" json:"restore,omitempty"`                                                            // the last restore into this cluster, if any
 	AncestorClusterIds []uint64               `protobuf:"fixed64,41,rep,packed,name=ancestor_cluster_ids,json=ancestorClusterIds,proto3" json:"ancestor_cluster_ids,omitempty"` // the cluster whose backup was restored, and then its ancestors
 	ClusterRole        *ClusterRole           `protobuf:"bytes,310,opt,name=cluster_role,json=clusterRole,proto3" json:"cluster_role,omitempty"`
-	Fence              *RemoteCluster         `protobuf:"bytes,311,opt,name=fence,proto3" json:"fence,omitempty"`                                        // a cluster that was promoted in place of this one; it applies while its term is the higher
-	FaultTolerance     uint32                 `protobuf:"varint,3,opt,name=fault_tolerance,json=faultTolerance,proto3" json:"fault_tolerance,omitempty"` // F: a replica set has 2F+1 servers
-	Servers            []*ServerInfo          `protobuf:"bytes,4,rep,name=servers,proto3" json:"servers,omitempty"`                                      // ascending by id; an id is positive and never reused
+	Fence              *RemoteCluster         `protobuf:"bytes,311,opt,name=fence,proto3" json:"fence,omitempty"`                                         // a cluster that was promoted in place of this one; it applies while its term is the higher
+	PreferredZones     []string               `protobuf:"bytes,320,rep,name=preferred_zones,json=preferredZones,proto3" json:"preferred_zones,omitempty"` // from cluster version 3: the order in which plans list each replica set
+	FaultTolerance     uint32                 `protobuf:"varint,3,opt,name=fault_tolerance,json=faultTolerance,proto3" json:"fault_tolerance,omitempty"`  // F: a replica set has 2F+1 servers
+	Servers            []*ServerInfo          `protobuf:"bytes,4,rep,name=servers,proto3" json:"servers,omitempty"`                                       // ascending by id; an id is positive and never reused
 	Shards             []*ReplicaSet          `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
 	Forgotten          []uint32               `protobuf:"varint,6,rep,packed,name=forgotten,proto3" json:"forgotten,omitempty"`                      // ascending
 	LastServerId       uint32                 `protobuf:"varint,7,opt,name=last_server_id,json=lastServerId,proto3" json:"last_server_id,omitempty"` // the highest id ever assigned, if a server has been removed
@@ -119,6 +120,13 @@ func (x *Layout) GetClusterRole() *ClusterRole {
 func (x *Layout) GetFence() *RemoteCluster {
 	if x != nil {
 		return x.Fence
+	}
+	return nil
+}
+
+func (x *Layout) GetPreferredZones() []string {
+	if x != nil {
+		return x.PreferredZones
 	}
 	return nil
 }
@@ -1606,7 +1614,7 @@ var File_qgraph_wire_v1_layout_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\n" +
-	"\x1bqgraph/wire/v1/layout.proto\x12\x0eqgraph.wire.v1\x1a\x19qgraph/wire/v1/feed.proto\x1a\x1cqgraph/wire/v1/standby.proto\"\xa1\a\n" +
+	"\x1bqgraph/wire/v1/layout.proto\x12\x0eqgraph.wire.v1\x1a\x19qgraph/wire/v1/feed.proto\x1a\x1cqgraph/wire/v1/standby.proto\"\xcb\a\n" +
 	"\x06Layout\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
@@ -1614,7 +1622,8 @@ const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\arestore\x18( \x01(\v2\x17.qgraph.wire.v1.RestoreR\arestore\x120\n" +
 	"\x14ancestor_cluster_ids\x18) \x03(\x06R\x12ancestorClusterIds\x12?\n" +
 	"\fcluster_role\x18\xb6\x02 \x01(\v2\x1b.qgraph.wire.v1.ClusterRoleR\vclusterRole\x124\n" +
-	"\x05fence\x18\xb7\x02 \x01(\v2\x1d.qgraph.wire.v1.RemoteClusterR\x05fence\x12'\n" +
+	"\x05fence\x18\xb7\x02 \x01(\v2\x1d.qgraph.wire.v1.RemoteClusterR\x05fence\x12(\n" +
+	"\x0fpreferred_zones\x18\xc0\x02 \x03(\tR\x0epreferredZones\x12'\n" +
 	"\x0ffault_tolerance\x18\x03 \x01(\rR\x0efaultTolerance\x124\n" +
 	"\aservers\x18\x04 \x03(\v2\x1a.qgraph.wire.v1.ServerInfoR\aservers\x122\n" +
 	"\x06shards\x18\x05 \x03(\v2\x1a.qgraph.wire.v1.ReplicaSetR\x06shards\x12\x1c\n" +

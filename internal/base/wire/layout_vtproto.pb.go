@@ -45,6 +45,11 @@ func (m *Layout) CloneVT() *Layout {
 		copy(tmpContainer, rhs)
 		r.AncestorClusterIds = tmpContainer
 	}
+	if rhs := m.PreferredZones; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.PreferredZones = tmpContainer
+	}
 	if rhs := m.Servers; rhs != nil {
 		tmpContainer := make([]*ServerInfo, len(rhs))
 		for k, v := range rhs {
@@ -622,6 +627,17 @@ func (m *Layout) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.PreferredZones) > 0 {
+		for iNdEx := len(m.PreferredZones) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.PreferredZones[iNdEx])
+			copy(dAtA[i:], m.PreferredZones[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PreferredZones[iNdEx])))
+			i--
+			dAtA[i] = 0x14
+			i--
+			dAtA[i] = 0x82
+		}
 	}
 	if m.Fence != nil {
 		size, err := m.Fence.MarshalToSizedBufferVT(dAtA[:i])
@@ -2419,6 +2435,12 @@ func (m *Layout) SizeVT() (n int) {
 		l = m.Fence.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.PreferredZones) > 0 {
+		for _, s := range m.PreferredZones {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3683,6 +3705,42 @@ func (m *Layout) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Fence.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 320:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreferredZones", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.PreferredZones = append(m.PreferredZones, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

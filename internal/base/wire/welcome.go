@@ -17,7 +17,21 @@ func (l *Layout) NewWelcome(server uint32) *Welcome {
 			if member.HttpAddress != "" {
 				welcome.HttpAddresses = append(welcome.HttpAddresses, member.HttpAddress)
 			}
+			if len(l.PreferredZones) > 0 && member.Zone == l.PreferredZones[0] {
+				welcome.PreferredZone = welcome.PreferredZone.addServer(member)
+			}
 		}
 	}
 	return welcome
+}
+
+// addServer returns z, or a new list if that is nil.
+func (z *ZoneServers) addServer(server *ServerInfo) *ZoneServers {
+	if z == nil {
+		z = &ZoneServers{}
+	}
+	if z.Ids, z.Addresses = append(z.Ids, server.Id), append(z.Addresses, server.Address); server.HttpAddress != "" {
+		z.HttpAddresses = append(z.HttpAddresses, server.HttpAddress)
+	}
+	return z
 }

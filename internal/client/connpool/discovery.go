@@ -3,6 +3,8 @@ package connpool
 import (
 	"time"
 	"unique"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
 // rediscoveryInterval is how long an idle client stays disconnected. It learns of new servers only while it is
@@ -10,11 +12,13 @@ import (
 const rediscoveryInterval = time.Minute
 
 // handleAddresses takes the addresses that the server of c has announced after its Welcome.
-func (p *Pool) handleAddresses(c *Connection, addresses []string) {
+func (p *Pool) handleAddresses(c *Connection, batch *wire.ResponseBatch) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if c.state == stateOpen && c.sessionServer.ClusterID == p.clusterID {
-		p.setDiscoveredLocked(addresses)
+		p.setDiscoveredLocked(batch.Addresses)
+		p.setPreferredZoneLocked(batch.PreferredZone)
+		p.scheduleZoneMoveLocked(idleTimeout) // all clients get the announcement at once
 	}
 }
 

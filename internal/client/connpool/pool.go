@@ -45,6 +45,7 @@ type Pool struct {
 	connections []*Connection // that are open or in their handshake
 	changed     chan struct{} // see waitForChangeLocked; nil if nobody waits
 	sessionServerState
+	preferredZoneState
 	directState
 	detectorState
 }

@@ -85,7 +85,7 @@ func (c *Connection) HandleBatch(payload []byte) (err error) {
 		p.setClusterTime(batch.Time)
 	}
 	if len(batch.Addresses) > 0 && !c.IsDirect() {
-		p.handleAddresses(c, batch.Addresses)
+		p.handleAddresses(c, batch)
 	}
 	c.takeCalls(c.responses)
 	c.reportHealth(batch)

@@ -37,9 +37,13 @@ type search struct {
 
 // startSearchLocked starts a search for a session server. leaving is the open connection to replace, or nil.
 func (p *Pool) startSearchLocked(leaving *Connection) {
+	p.startSearchAmongLocked(leaving, p.listAddressesLocked(leaving))
+}
+
+func (p *Pool) startSearchAmongLocked(leaving *Connection, addresses []string) {
 	now := p.environment.GetMonotonicTime()
 	s := &search{
-		leaving: leaving, addresses: p.listAddressesLocked(leaving), target: p.newDialTargetLocked(leaving),
+		leaving: leaving, addresses: addresses, target: p.newDialTargetLocked(leaving),
 		startedAt: now, overdueAt: math.MaxInt64 / 2,
 	}
 	if s.target.rejectsUnhealthySessionServer {
@@ -66,15 +70,17 @@ func (p *Pool) widenSearchLocked() {
 	p.startPassLocked()
 }
 
-// listAddressesLocked returns the addresses in random order, with reporterAddress first, and the last session server
-// server last. If that is still connected, its address is repeated, because it may be a load balancer's.
+// listAddressesLocked returns the addresses in random order, with reporterAddress or one of the preferred zone first, and the
+// last session server last. If that is still connected, its address is repeated, because it may be a load balancer's.
 func (p *Pool) listAddressesLocked(leaving *Connection) []string {
 	addresses := slices.Concat(p.config.Addresses, p.discovered)
 	slices.Sort(addresses)
 	addresses = slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return address == p.lastAddress })
 	p.random.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
-	if index := slices.Index(addresses, p.reporterAddress); index >= 0 {
-		addresses[0], addresses[index] = addresses[index], addresses[0]
+	for _, first := range []string{p.drawPreferredAddressLocked(), p.reporterAddress} {
+		if index := slices.Index(addresses, first); index >= 0 {
+			addresses[0], addresses[index] = addresses[index], addresses[0]
+		}
 	}
 	mayBeBalancer := slices.Contains(p.config.Addresses, p.lastAddress) && !slices.Contains(p.discovered, p.lastAddress)
 	if mayBeBalancer && leaving != nil && leaving.server != 0 {

@@ -128,7 +128,8 @@ func (p *Pool) updateSessionServerLocked() {
 	}
 	switch {
 	case p.isClosed:
-	case sessionServer != nil && sessionServer.level != accrual.Failed && !sessionServer.isUnhealthySessionServer.Load() && !p.isSessionServerRejected:
+	case sessionServer != nil && sessionServer.level != accrual.Failed && !sessionServer.isUnhealthySessionServer.Load() && !p.isSessionServerRejected &&
+		!p.isStandbyPreferredLocked(sessionServer):
 		p.searchDelay = 0
 	case p.standby != nil && p.standby.isResponsive.Load():
 		p.adoptStandbyLocked()
@@ -153,6 +154,7 @@ func (p *Pool) handleSearchResultLocked(c *Connection, welcome *wire.Welcome) {
 	p.endSearchLocked(nil)
 	p.setClusterTime(welcome.Time)
 	p.setDiscoveredLocked(welcome.Addresses)
+	p.setPreferredZoneLocked(welcome.PreferredZone)
 	if p.standby != nil {
 		p.closeLocked(p.standby)
 	}
@@ -170,7 +172,10 @@ func (p *Pool) handleSearchResultLocked(c *Connection, welcome *wire.Welcome) {
 
 // adoptStandbyLocked makes the standby the session server connection, and retires the previous one.
 func (p *Pool) adoptStandbyLocked() {
-	c := p.standby
+	c, moveDelay := p.standby, idleTimeout // after a failure, the preferred zone may be the cause
+	if p.lastAddress == "" {
+		moveDelay = 0
+	}
 	p.standby, p.lastAddress, p.reporterAddress = nil, c.address, ""
 	p.clusterID, p.term, p.ancestorClusterIDs = c.sessionServer.ClusterID, c.term, c.ancestorClusterIDs
 	p.adoptedAt, p.isSessionServerRejected = p.environment.GetMonotonicTime(), false
@@ -178,6 +183,7 @@ func (p *Pool) adoptStandbyLocked() {
 	if previous := p.sessionServer.Swap(c); previous != nil {
 		p.retireLocked(previous)
 	}
+	p.scheduleZoneMoveLocked(moveDelay)
 }
 
 // retireLocked closes c now if its calls cannot succeed, and otherwise once they have ended.

@@ -9,7 +9,7 @@ import (
 )
 
 // ErrChangeOutcomeUnknown accompanies the cause of a failed request about drains.
-var ErrChangeOutcomeUnknown = errors.New("the outcome is unknown: the request may take effect until another drain or undrain succeeds")
+var ErrChangeOutcomeUnknown = errors.New("the outcome is unknown: the request may take effect until another drain, undrain or prefer-zones succeeds")
 
 // SendLayoutChange sends a request about drains, so that no copy of it takes effect
 // after a later one. layout is a recent one. send also reports whether an earlier copy of its request may have been applied.

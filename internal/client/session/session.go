@@ -87,6 +87,7 @@ func Connect(ctx context.Context, config Config) (*Session, error) {
 		s.Close()
 		return nil, err
 	}
+	s.WaitForPreferredZone(ctx)
 	return s, nil
 }
 

@@ -33,6 +33,7 @@ type Report struct {
 	CopyOf         string            `json:"copy_of,omitempty"` // the ID of the cluster whose backup was restored, until a promotion
 	Role           ClusterRole       `json:"role"`
 	FaultTolerance uint32            `json:"fault_tolerance"`
+	PreferredZones []string          `json:"preferred_zones,omitempty"`
 	Ready          bool              `json:"ready"` // every shard has a leader and every server is ready
 	Summary        Summary           `json:"summary"`
 	Servers        []Server          `json:"servers"`
@@ -101,6 +102,7 @@ const maxPendingSample = 100
 // Aggregate builds a Report from the answers of layout's servers, keyed by server ID.
 func Aggregate(layout *wire.Layout, answers map[uint32]Answer) *Report {
 	report := &Report{
+		PreferredZones: layout.PreferredZones,
 		ClusterID:      fmt.Sprintf("%016x", layout.ClusterId),
 		LayoutVersion:  layout.Version,
 		ClusterVersion: max(layout.ClusterVersion, wire.Version1),

@@ -47,6 +47,9 @@ func (r *Report) FormatText() string {
 	})
 	fmt.Fprintf(&text, "requests refused since the servers started: %d as unavailable, %d as overloaded\n", r.Refusals.Unavailable, r.Refusals.Overloaded)
 	fmt.Fprintf(&text, "rebalancing: %s\n", r.Rebalancing.FormatProgress())
+	if len(r.PreferredZones) > 0 {
+		fmt.Fprintf(&text, "preferred zones: %s\n", strings.Join(r.PreferredZones, ", "))
+	}
 	fmt.Fprintf(&text, "placement: %s\n", r.Placement.formatText())
 	fmt.Fprintf(&text, "cluster version: %s\n", r.formatClusterVersion())
 	r.Changes.writeText(&text)

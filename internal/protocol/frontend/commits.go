@@ -147,7 +147,7 @@ func (cs *commitService) finishCommit(op *operation, outcome *wire.Response) {
 
 // chooseCoordinator returns a live server outside every touched replica set, this one if possible,
 // so that losing a replica set does not also lose the coordinator that would revoke its attempts.
-// With a single shard there are no other shards' locks to release.
+// With a single shard there are no other shards' locks to release. With preferred zones, it stays in this server's zone.
 func (cs *commitService) chooseCoordinator(commit *wire.Commit) uint32 {
 	self, servers := cs.process.Server, cs.process.Layout.Servers
 	if len(commit.Parts) == 1 || cs.process.Layout.IsFullyReplicated() {
@@ -177,7 +177,8 @@ func (cs *commitService) chooseCoordinator(commit *wire.Commit) uint32 {
 	}
 	for i := range servers {
 		server := servers[(start+i)%len(servers)].Id
-		if cs.replicaMarks[server] != cs.markNumber && cs.links.IsResponsive(server) {
+		isNear := len(cs.process.Layout.PreferredZones) == 0 || servers[(start+i)%len(servers)].Zone == cs.process.Layout.FindServer(self).GetZone()
+		if isNear && cs.replicaMarks[server] != cs.markNumber && cs.links.IsResponsive(server) {
 			return server
 		}
 	}

@@ -21,7 +21,7 @@ func (h *Frontend) buildRoutes() *wire.Routes {
 		}
 	}
 	routes.Self = getNumber(h.process.Server)
-	if !layout.IsFullyReplicated() {
+	if !layout.IsFullyReplicated() && len(layout.PreferredZones) == 0 { // a client could choose a distant coordinator
 		routes.ReplicaCount = uint32(layout.CountReplicas())
 		routes.Replicas = make([]uint32, shardCount*routes.ReplicaCount)
 	}

@@ -23,7 +23,7 @@ const (
 )
 
 // ComputeScore returns the delay that a server adds to the work that it leads or coordinates.
-// nearestRoundTrip is that to its nearest replication peer, and localDelay the sum of the results of SmoothTickLag
+// nearestRoundTrip is that to its nearest replication peer, less the distance between their zones, and localDelay the sum of the results of SmoothTickLag
 // and ComputeStorageDelay.
 func ComputeScore(nearestRoundTrip, syncLatency, localDelay time.Duration) time.Duration {
 	return nearestRoundTrip + syncLatency/syncDivisor + localDelay

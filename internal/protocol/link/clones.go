@@ -81,5 +81,5 @@ func (t *Table) switchIncarnation(l *link, incarnation uint64) {
 	copy(l.incarnations[1:index+1], l.incarnations[:index])
 	l.incarnations[0] = next
 	l.incarnation, l.receivedSequence, l.receivedRound, l.echoedRound = incarnation, next.sequence, 0, 0
-	l.receivedEpoch, l.probation, l.contact = 0, health.Probation{}, contactPeriod{}
+	l.receivedEpoch, l.probation, l.contact, l.minRoundTrip = 0, health.Probation{}, contactPeriod{}, 0
 }

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/accrual"
@@ -41,6 +42,8 @@ type detector struct {
 	sampleRound     uint64        // the ping being timed, or 0
 	sampleSentAt    time.Duration // in the monitor's running time
 	latestRoundTrip time.Duration
+	minRoundTrip    time.Duration // 0 before the first sample
+	distance        time.Duration // see GetDistance
 }
 
 func (d *detector) isSilent() bool { return d.level == accrual.Failed }
@@ -83,6 +86,7 @@ func (t *Table) recordReceipt(l *link, batch *wire.PeerBatch, isReset bool) {
 		if health.IsOutlier(l.latestRoundTrip, l.roundTrip) { // the cause may be this server's own network
 			t.resamplesUntil = now + timeouts.Stall
 		}
+		l.minRoundTrip = min(cmp.Or(l.minRoundTrip, l.latestRoundTrip), l.latestRoundTrip)
 		l.accrual.RecordRoundTrip(l.latestRoundTrip)
 		l.roundTrip, l.retransmissionTimeout = l.accrual.GetRoundTrip(), l.accrual.GetRetransmissionTimeout()
 	}

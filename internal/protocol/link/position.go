@@ -8,7 +8,8 @@ import (
 
 // updatePosition summarizes the links to the replication peers.
 func (t *Table) updatePosition() {
-	peerCount, confirmedCount := 0, 0
+	peerCount, confirmedCount, layout := 0, 0, t.process.Layout
+	ownZone := layout.FindServer(t.process.Server).GetZone()
 	t.nearestRoundTrip, t.peerScores = 0, t.peerScores[:0]
 	for _, l := range t.active {
 		if !l.isReplicationPeer || l.server == t.process.Server {
@@ -18,8 +19,11 @@ func (t *Table) updatePosition() {
 		if !l.isAlive() {
 			continue
 		}
-		if len(t.peerScores) == 0 || l.latestRoundTrip < t.nearestRoundTrip {
-			t.nearestRoundTrip = l.latestRoundTrip
+		if l.distance = 0; layout.FindServer(l.server).GetZone() != ownZone { // distance is not ill health
+			l.distance = l.minRoundTrip
+		}
+		if roundTrip := max(l.latestRoundTrip-l.distance, 0); len(t.peerScores) == 0 || roundTrip < t.nearestRoundTrip {
+			t.nearestRoundTrip = roundTrip
 		}
 		t.peerScores = append(t.peerScores, l.healthScore)
 		if t.isPathConfirmed(l) {
@@ -32,6 +36,9 @@ func (t *Table) updatePosition() {
 	}
 	t.isIsolated = reachedCount < min(peerCount, int(t.process.Layout.FaultTolerance))
 }
+
+// GetDistance returns the lowest round trip so far to a replication peer in another zone, and 0 for any other server.
+func (t *Table) GetDistance(server uint32) time.Duration { return t.get(server).distance }
 
 // IsIsolated reports whether this server reaches too few replication peers to be part of any quorum.
 func (t *Table) IsIsolated() bool { return t.isIsolated }

@@ -84,17 +84,20 @@ func (r *Replica) chooseRecipients() (recipients memberSet, timeout time.Duratio
 	}
 	const none = time.Duration(math.MaxInt64)
 	slowestPrimary, fastestOther := time.Duration(0), none
+	farthestPrimary, nearestOther := time.Duration(0), none
 	for i, m := range p.members {
 		switch isPrimary := p.primaryQuorum&(1<<i) != 0; {
 		case isPrimary && i > 0 && (m.isProbing || !r.executor.Links.IsResponsive(m.server)):
 			return allMembers, 0
 		case isPrimary:
 			slowestPrimary = max(slowestPrimary, *r.executor.fanOut.getLatency(m.server))
+			farthestPrimary = max(farthestPrimary, r.executor.Links.GetDistance(m.server))
 		case !m.isProbing: // its replies are deferred, so they yield no samples
 			fastestOther = min(fastestOther, r.executor.Links.EstimateAcceptLatency(m.server))
+			nearestOther = min(nearestOther, r.executor.Links.GetDistance(m.server))
 		}
 	}
-	if fastestOther == none || slowestPrimary > addTolerance(fastestOther) {
+	if fastestOther == none || slowestPrimary > addTolerance(fastestOther) || farthestPrimary-nearestOther > schedulingJitter {
 		return allMembers, 0
 	}
 	return p.primaryQuorum, min(addTolerance(slowestPrimary), deferralPeriod)

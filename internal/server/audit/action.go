@@ -21,7 +21,7 @@ type Action struct{ Name, Arguments string }
 // sends do. Of a client's, all do that change something, so a kind that is added later is logged by default.
 func IsAuditedRequest(request *wire.AdminRequest, isFromServer bool) bool {
 	functions := request.Functions
-	if request.Init != nil || request.Join != nil || len(request.Drain)+len(request.Undrain) > 0 || request.Forget != "" ||
+	if request.Init != nil || request.Join != nil || len(request.Drain)+len(request.Undrain) > 0 || request.Forget != "" || request.PreferZones != nil ||
 		request.Restore != nil || request.Promote != nil || request.ChangeRevocation != nil || request.ChangeRole != nil || request.SetChangeRetention != nil ||
 		functions.GetDeploy() != nil || functions.GetRemove() != "" {
 		return true

@@ -13,7 +13,7 @@ import (
 // IsMembershipRequest reports whether request is one for HandleRequest.
 func IsMembershipRequest(request *wire.AdminRequest) bool {
 	return request.Join != nil || len(request.Drain) > 0 || len(request.Undrain) > 0 || request.Forget != "" ||
-		request.Restore != nil || request.Promote != nil || request.ChangeClusterRole != nil
+		request.Restore != nil || request.Promote != nil || request.ChangeClusterRole != nil || request.PreferZones != nil
 }
 
 // HandleRequest carries out a request that changes the layout or reads it from shard 0, and returns the resulting layout, also with ErrOutdated.
@@ -31,6 +31,10 @@ func (c *Controller) HandleRequest(ctx context.Context, request *wire.AdminReque
 		return c.changeClusterRole(ctx, request.ChangeClusterRole)
 	case request.Forget != "":
 		return c.forgetServer(ctx, request.Forget, request.ExpectedServerId)
+	case request.PreferZones != nil:
+		return c.editForOperator(ctx, request.ExpectedChangeCount, func(layout *wire.Layout) error {
+			return placement.SetPreferredZones(layout, request.PreferZones.Zones)
+		})
 	case len(request.Undrain) > 0:
 		return c.editForOperator(ctx, request.ExpectedChangeCount, func(layout *wire.Layout) error {
 			return placement.SetDraining(layout, request.Undrain, false, placement.Cluster{})

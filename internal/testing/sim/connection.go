@@ -41,8 +41,11 @@ func (c *client) Dial(pooled *connpool.Connection) connpool.Stream {
 	} else {
 		opened.acknowledgements = new(auth.AcknowledgementFilter)
 	}
-	opened.requestLink.latency, opened.responseLink.latency = latency, latency
 	v, dialedAt := c.resolveAddress(pooled.GetAddress()), s.now
+	if v != nil && c.ownProcess == nil {
+		latency += v.extraClientLatency
+	}
+	opened.requestLink.latency, opened.responseLink.latency = latency, latency
 	s.runAfter(c.dialDelay+s.random.drawAround(3*latency), func() { opened.receiveHello(v, dialedAt) })
 	s.runAfter(transport.HandshakeTimeout, func() {
 		if !opened.isOpen {

@@ -12,6 +12,7 @@ import (
 type link struct {
 	latency      time.Duration
 	extraLatency time.Duration
+	distance     time.Duration // a delay that does not vary
 	lastArrival  time.Duration
 	blockedUntil time.Duration
 	// buffersWhileBlocked delivers the messages late, as TCP does, instead of losing them.
@@ -81,7 +82,7 @@ func (s *simulation) drawArrival(l *link) (time.Duration, bool) {
 	if s.noise.retransmission > 0 && s.random.drawBool(s.noise.retransmission) {
 		delay += retransmissionTimeout
 	}
-	l.lastArrival = max(l.lastArrival, max(s.now, l.blockedUntil)+delay)
+	l.lastArrival = max(l.lastArrival, max(s.now, l.blockedUntil)+delay+l.distance)
 	return l.lastArrival, true
 }
 

@@ -19,10 +19,11 @@ type server struct {
 	// routingSalt decides which process receives from which sender while there are two.
 	routingSalt uint64
 
-	downUntil        time.Duration
-	isPoweredOff     bool // it refuses no connection, so peers notice only its silence
-	diskStalledUntil time.Duration
-	extraDiskLatency time.Duration // added to config.diskLatency
+	downUntil          time.Duration
+	isPoweredOff       bool // it refuses no connection, so peers notice only its silence
+	diskStalledUntil   time.Duration
+	extraDiskLatency   time.Duration // added to config.diskLatency
+	extraClientLatency time.Duration // added to config.clientLatency
 
 	// isFaulty counts the server towards the fault bound: it has lost disk state, runs twice or is
 	// forgotten.

@@ -18,7 +18,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file qgraph/wire/v1/admin.proto.
  */
 export const file_qgraph_wire_v1_admin: GenFile = /*@__PURE__*/
-  fileDesc("ChpxZ3JhcGgvd2lyZS92MS9hZG1pbi5wcm90bxIOcWdyYXBoLndpcmUudjEioAoKDEFkbWluUmVxdWVzdBIkCgRpbml0GAEgASgLMhYucWdyYXBoLndpcmUudjEuTGF5b3V0EjkKFGV4Y2hhbmdlX3Jldm9jYXRpb25zGDwgASgLMhsucWdyYXBoLndpcmUudjEuUmV2b2NhdGlvbnMSOwoRY2hhbmdlX3Jldm9jYXRpb24YPSABKAsyIC5xZ3JhcGgud2lyZS52MS5SZXZvY2F0aW9uQ2hhbmdlEjMKCWZ1bmN0aW9ucxiCASABKAsyHy5xZ3JhcGgud2lyZS52MS5GdW5jdGlvblJlcXVlc3QSMAoLY2hhbmdlX3JvbGUYtAEgASgLMhoucWdyYXBoLndpcmUudjEuUm9sZUNoYW5nZRI+ChJtZXRhZGF0YV9jb25kaXRpb24YvgEgASgLMiEucWdyYXBoLndpcmUudjEuTWV0YWRhdGFDb25kaXRpb24SHQoUZ2V0X21ldGFkYXRhX3ZlcnNpb24YvwEgASgIEhkKEHB1Ymxpc2hfbWV0YWRhdGEYwAEgASgIEjwKEWV4Y2hhbmdlX21ldGFkYXRhGMEBIAEoCzIgLnFncmFwaC53aXJlLnYxLk1ldGFkYXRhRXhjaGFuZ2USHQoUZmluZF9maWxlX3Jldm9jYXRpb24YwgEgASgJEhIKCmdldF9sYXlvdXQYAiABKAgSGAoPaXNfbGluZWFyaXphYmxlGLYBIAEoCBISCgpnZXRfc3RhdHVzGAMgASgIEhUKDWdldF93YWxsX3RpbWUYMiABKAgSGAoQd2l0aF9zaGFyZF9ieXRlcxgUIAEoCBIoCgRqb2luGBUgASgLMhoucWdyYXBoLndpcmUudjEuU2VydmVySW5mbxIWCg5iaW5hcnlfdmVyc2lvbhgqIAEoDRINCgVkcmFpbhgWIAMoCRI3Cg9mb3JnZXRfcHJvcG9zYWwYRiABKAsyHi5xZ3JhcGgud2lyZS52MS5Gb3JnZXRQcm9wb3NhbBIPCgd1bmRyYWluGBcgAygJEg4KBmZvcmdldBgYIAEoCRIaChJleHBlY3RlZF9zZXJ2ZXJfaWQYRyABKA0SLAoMbWVyZ2VfbGF5b3V0GBkgASgLMhYucWdyYXBoLndpcmUudjEuTGF5b3V0EhcKD3ByZXBhcmVfdmVyc2lvbhgoIAEoDRIvCgdyZXN0b3JlGCkgASgLMh4ucWdyYXBoLndpcmUudjEuUmVzdG9yZVJlcXVlc3QSKwoHcHJvbW90ZRisAiABKAsyGS5xZ3JhcGgud2lyZS52MS5Qcm9tb3Rpb24SPwoTY2hhbmdlX2NsdXN0ZXJfcm9sZRi2AiABKAsyIS5xZ3JhcGgud2lyZS52MS5DbHVzdGVyUm9sZUNoYW5nZRItCgVmZW5jZRi3AiABKAsyHS5xZ3JhcGgud2lyZS52MS5SZW1vdGVDbHVzdGVyEj4KFHNldF9jaGFuZ2VfcmV0ZW50aW9uGKoBIAEoCzIfLnFncmFwaC53aXJlLnYxLkNoYW5nZVJldGVudGlvbhIjChVleHBlY3RlZF9jaGFuZ2VfY291bnQYtQEgASgESACIAQESMwoMc3RhcnRfZGlnZXN0GBogASgLMh0ucWdyYXBoLndpcmUudjEuRGlnZXN0UmVxdWVzdBIxCgpnZXRfZGlnZXN0GBsgASgLMh0ucWdyYXBoLndpcmUudjEuRGlnZXN0UmVxdWVzdEIYChZfZXhwZWN0ZWRfY2hhbmdlX2NvdW50IoQHCg1BZG1pblJlc3BvbnNlEiYKBmxheW91dBgBIAEoCzIWLnFncmFwaC53aXJlLnYxLkxheW91dBIwCgtyZXZvY2F0aW9ucxg8IAEoCzIbLnFncmFwaC53aXJlLnYxLlJldm9jYXRpb25zEhsKE3VuY29uZmlybWVkX3NlcnZlcnMYPSADKAkSNAoJZnVuY3Rpb25zGIIBIAEoCzIgLnFncmFwaC53aXJlLnYxLkZ1bmN0aW9uUmVzcG9uc2USFAoLaXNfb3V0ZGF0ZWQYtQEgASgIEhkKEG1ldGFkYXRhX3ZlcnNpb24YvgEgASgEEisKCG1ldGFkYXRhGL8BIAEoCzIYLnFncmFwaC53aXJlLnYxLk1ldGFkYXRhEhwKE2hhc19maWxlX3Jldm9jYXRpb24YwAEgASgIEioKBnN0YXR1cxgCIAEoCzIaLnFncmFwaC53aXJlLnYxLk5vZGVTdGF0dXMSFAoMd2FsbF90aW1lX21zGDIgASgDEhMKC3NlcnZlcl9uYW1lGAMgASgJEgwKBHpvbmUYBCABKAkSFAoMaHR0cF9hZGRyZXNzGAUgASgJEi0KCmluaXRfc3RhdGUYKCABKAsyGS5xZ3JhcGgud2lyZS52MS5Jbml0U3RhdGUSUAoSZGVjbGFyZWRfYWRkcmVzc2VzGCkgAygLMjQucWdyYXBoLndpcmUudjEuQWRtaW5SZXNwb25zZS5EZWNsYXJlZEFkZHJlc3Nlc0VudHJ5EjYKC3JlYmFsYW5jaW5nGBQgASgLMiEucWdyYXBoLndpcmUudjEuUmViYWxhbmNpbmdTdGF0dXMSQgoLc2hhcmRfYnl0ZXMYFSADKAsyLS5xZ3JhcGgud2lyZS52MS5BZG1pblJlc3BvbnNlLlNoYXJkQnl0ZXNFbnRyeRIxCgxmb3JnZXRfc3RhdGUYRiABKAsyGy5xZ3JhcGgud2lyZS52MS5Gb3JnZXRTdGF0ZRImCgZkaWdlc3QYFiABKAsyFi5xZ3JhcGgud2lyZS52MS5EaWdlc3QaOAoWRGVjbGFyZWRBZGRyZXNzZXNFbnRyeRILCgNrZXkYASABKA0SDQoFdmFsdWUYAiABKAk6AjgBGjEKD1NoYXJkQnl0ZXNFbnRyeRILCgNrZXkYASABKA0SDQoFdmFsdWUYAiABKAQ6AjgBSgQIPhA/SgQIPxBAIoICChFSZWJhbGFuY2luZ1N0YXR1cxIfChdyZW1haW5pbmdfcmVwbGljYV9jb3VudBgBIAEoDRIXCg9yZW1haW5pbmdfYnl0ZXMYAiABKAQSGgoSbW92aW5nX3NoYXJkX2NvdW50GAMgASgNEisKI3JlbWFpbmluZ19sZWFkZXJzaGlwX3RyYW5zZmVyX2NvdW50GAQgASgNEhQKDGRvd25fc2VydmVycxgFIAMoDRIUCgxsb3N0X3NlcnZlcnMYBiADKA0SFwoPc3RhbGxlZF9zZWNvbmRzGEYgASgNEhAKCG9ic3RhY2xlGAcgASgJEhMKC2lzX2JhbGFuY2VkGAggASgIIlgKCUluaXRTdGF0ZRIWCg5iaW5hcnlfdmVyc2lvbhgBIAEoDRIbChNwcmVwYXJlZF9jbHVzdGVyX2lkGAIgASgGEhYKDmpvaW5fYWRkcmVzc2VzGAMgAygJImUKDlJlc3RvcmVSZXF1ZXN0EikKBHN0ZXAYASABKA4yGy5xZ3JhcGgud2lyZS52MS5SZXN0b3JlU3RlcBIKCgJpZBgCIAEoBhIcChRhbmNlc3Rvcl9jbHVzdGVyX2lkcxgDIAMoBiIfCglQcm9tb3Rpb24SEgoKcmVzdG9yZV9pZBgBIAEoBiKiAgoLUmV2b2NhdGlvbnMSEgoKY2x1c3Rlcl9pZBgBIAEoBhIOCgZkaWdlc3QYAiABKAwSQQoLZ2VuZXJhdGlvbnMYAyADKAsyLC5xZ3JhcGgud2lyZS52MS5SZXZvY2F0aW9ucy5HZW5lcmF0aW9uc0VudHJ5EkMKDHJlc2VydmF0aW9ucxgEIAMoCzItLnFncmFwaC53aXJlLnYxLlJldm9jYXRpb25zLlJlc2VydmF0aW9uc0VudHJ5GjIKEEdlbmVyYXRpb25zRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgEOgI4ARozChFSZXNlcnZhdGlvbnNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAQ6AjgBIkQKClJvbGVDaGFuZ2USIgoEcm9sZRgBIAEoCzIULnFncmFwaC53aXJlLnYxLlJvbGUSEgoKaXNfZGVsZXRlZBgCIAEoCCJAChBSZXZvY2F0aW9uQ2hhbmdlEgwKBG5hbWUYASABKAkSEgoKaXNfcmV2b2tlZBgCIAEoCEoECAMQBEoECAQQBSJCCg1EaWdlc3RSZXF1ZXN0Eg0KBXNoYXJkGAEgASgNEgoKAmlkGAIgASgGEhYKDmxpc3RlZF9idWNrZXRzGAMgAygNItMBCgZEaWdlc3QSCgoCaWQYASABKAYSDQoFaW5kZXgYAiABKAQSEgoKaXNfZGFtYWdlZBgJIAEoCBITCgtpc19jb21wbGV0ZRgDIAEoCBISCgpzdGF0ZV9oYXNoGAQgASgGEhUKDWJ1Y2tldF9oYXNoZXMYBSADKAYSEgoKaXRlbV9jb3VudBgGIAEoBBIpCgVpdGVtcxgHIAMoCzIaLnFncmFwaC53aXJlLnYxLkl0ZW1EaWdlc3QSGwoTYXJlX2l0ZW1zX3RydW5jYXRlZBgIIAEoCCI+CgpJdGVtRGlnZXN0EhUKDWNvbHVtbl9mYW1pbHkYASABKA0SCwoDa2V5GAIgASgMEgwKBGhhc2gYAyABKAYicAoORm9yZ2V0UHJvcG9zYWwSJgoGYmFsbG90GAEgASgLMhYucWdyYXBoLndpcmUudjEuQmFsbG90EhEKCWZvcmdvdHRlbhgCIAMoDRIOCgZzZXJ2ZXIYAyABKA0SEwoLaXNfZGVmZXJyZWQYBCABKAgijgEKC0ZvcmdldFN0YXRlEicKB3Byb21pc2UYASABKAsyFi5xZ3JhcGgud2lyZS52MS5CYWxsb3QSMAoIYWNjZXB0ZWQYAiABKAsyHi5xZ3JhcGgud2lyZS52MS5Gb3JnZXRQcm9wb3NhbBIQCghkZWZlcnJlZBgEIAMoDRISCgpjbHVzdGVyX2lkGAUgASgGKnUKC1Jlc3RvcmVTdGVwEhwKGFJFU1RPUkVfU1RFUF9VTlNQRUNJRklFRBAAEhYKElJFU1RPUkVfU1RFUF9CRUdJThABEhcKE1JFU1RPUkVfU1RFUF9GSU5JU0gQAhIXChNSRVNUT1JFX1NURVBfQ0FOQ0VMEANCNlo0Z2l0aHViLmNvbS9kYWxtb29yLWZyZWlnaHQvcWdyYXBoL2ludGVybmFsL2Jhc2Uvd2lyZWIGcHJvdG8z", [file_qgraph_wire_v1_function, file_qgraph_wire_v1_layout, file_qgraph_wire_v1_metadata, file_qgraph_wire_v1_standby]);
+  fileDesc("ChpxZ3JhcGgvd2lyZS92MS9hZG1pbi5wcm90bxIOcWdyYXBoLndpcmUudjEi0QoKDEFkbWluUmVxdWVzdBIkCgRpbml0GAEgASgLMhYucWdyYXBoLndpcmUudjEuTGF5b3V0EjkKFGV4Y2hhbmdlX3Jldm9jYXRpb25zGDwgASgLMhsucWdyYXBoLndpcmUudjEuUmV2b2NhdGlvbnMSOwoRY2hhbmdlX3Jldm9jYXRpb24YPSABKAsyIC5xZ3JhcGgud2lyZS52MS5SZXZvY2F0aW9uQ2hhbmdlEjMKCWZ1bmN0aW9ucxiCASABKAsyHy5xZ3JhcGgud2lyZS52MS5GdW5jdGlvblJlcXVlc3QSMAoLY2hhbmdlX3JvbGUYtAEgASgLMhoucWdyYXBoLndpcmUudjEuUm9sZUNoYW5nZRI+ChJtZXRhZGF0YV9jb25kaXRpb24YvgEgASgLMiEucWdyYXBoLndpcmUudjEuTWV0YWRhdGFDb25kaXRpb24SHQoUZ2V0X21ldGFkYXRhX3ZlcnNpb24YvwEgASgIEhkKEHB1Ymxpc2hfbWV0YWRhdGEYwAEgASgIEjwKEWV4Y2hhbmdlX21ldGFkYXRhGMEBIAEoCzIgLnFncmFwaC53aXJlLnYxLk1ldGFkYXRhRXhjaGFuZ2USHQoUZmluZF9maWxlX3Jldm9jYXRpb24YwgEgASgJEhIKCmdldF9sYXlvdXQYAiABKAgSGAoPaXNfbGluZWFyaXphYmxlGLYBIAEoCBISCgpnZXRfc3RhdHVzGAMgASgIEhUKDWdldF93YWxsX3RpbWUYMiABKAgSGAoQd2l0aF9zaGFyZF9ieXRlcxgUIAEoCBIoCgRqb2luGBUgASgLMhoucWdyYXBoLndpcmUudjEuU2VydmVySW5mbxIWCg5iaW5hcnlfdmVyc2lvbhgqIAEoDRINCgVkcmFpbhgWIAMoCRI3Cg9mb3JnZXRfcHJvcG9zYWwYRiABKAsyHi5xZ3JhcGgud2lyZS52MS5Gb3JnZXRQcm9wb3NhbBIPCgd1bmRyYWluGBcgAygJEi8KDHByZWZlcl96b25lcxjAAiABKAsyGC5xZ3JhcGgud2lyZS52MS5ab25lTGlzdBIOCgZmb3JnZXQYGCABKAkSGgoSZXhwZWN0ZWRfc2VydmVyX2lkGEcgASgNEiwKDG1lcmdlX2xheW91dBgZIAEoCzIWLnFncmFwaC53aXJlLnYxLkxheW91dBIXCg9wcmVwYXJlX3ZlcnNpb24YKCABKA0SLwoHcmVzdG9yZRgpIAEoCzIeLnFncmFwaC53aXJlLnYxLlJlc3RvcmVSZXF1ZXN0EisKB3Byb21vdGUYrAIgASgLMhkucWdyYXBoLndpcmUudjEuUHJvbW90aW9uEj8KE2NoYW5nZV9jbHVzdGVyX3JvbGUYtgIgASgLMiEucWdyYXBoLndpcmUudjEuQ2x1c3RlclJvbGVDaGFuZ2USLQoFZmVuY2UYtwIgASgLMh0ucWdyYXBoLndpcmUudjEuUmVtb3RlQ2x1c3RlchI+ChRzZXRfY2hhbmdlX3JldGVudGlvbhiqASABKAsyHy5xZ3JhcGgud2lyZS52MS5DaGFuZ2VSZXRlbnRpb24SIwoVZXhwZWN0ZWRfY2hhbmdlX2NvdW50GLUBIAEoBEgAiAEBEjMKDHN0YXJ0X2RpZ2VzdBgaIAEoCzIdLnFncmFwaC53aXJlLnYxLkRpZ2VzdFJlcXVlc3QSMQoKZ2V0X2RpZ2VzdBgbIAEoCzIdLnFncmFwaC53aXJlLnYxLkRpZ2VzdFJlcXVlc3RCGAoWX2V4cGVjdGVkX2NoYW5nZV9jb3VudCIZCghab25lTGlzdBINCgV6b25lcxgBIAMoCSKEBwoNQWRtaW5SZXNwb25zZRImCgZsYXlvdXQYASABKAsyFi5xZ3JhcGgud2lyZS52MS5MYXlvdXQSMAoLcmV2b2NhdGlvbnMYPCABKAsyGy5xZ3JhcGgud2lyZS52MS5SZXZvY2F0aW9ucxIbChN1bmNvbmZpcm1lZF9zZXJ2ZXJzGD0gAygJEjQKCWZ1bmN0aW9ucxiCASABKAsyIC5xZ3JhcGgud2lyZS52MS5GdW5jdGlvblJlc3BvbnNlEhQKC2lzX291dGRhdGVkGLUBIAEoCBIZChBtZXRhZGF0YV92ZXJzaW9uGL4BIAEoBBIrCghtZXRhZGF0YRi/ASABKAsyGC5xZ3JhcGgud2lyZS52MS5NZXRhZGF0YRIcChNoYXNfZmlsZV9yZXZvY2F0aW9uGMABIAEoCBIqCgZzdGF0dXMYAiABKAsyGi5xZ3JhcGgud2lyZS52MS5Ob2RlU3RhdHVzEhQKDHdhbGxfdGltZV9tcxgyIAEoAxITCgtzZXJ2ZXJfbmFtZRgDIAEoCRIMCgR6b25lGAQgASgJEhQKDGh0dHBfYWRkcmVzcxgFIAEoCRItCgppbml0X3N0YXRlGCggASgLMhkucWdyYXBoLndpcmUudjEuSW5pdFN0YXRlElAKEmRlY2xhcmVkX2FkZHJlc3NlcxgpIAMoCzI0LnFncmFwaC53aXJlLnYxLkFkbWluUmVzcG9uc2UuRGVjbGFyZWRBZGRyZXNzZXNFbnRyeRI2CgtyZWJhbGFuY2luZxgUIAEoCzIhLnFncmFwaC53aXJlLnYxLlJlYmFsYW5jaW5nU3RhdHVzEkIKC3NoYXJkX2J5dGVzGBUgAygLMi0ucWdyYXBoLndpcmUudjEuQWRtaW5SZXNwb25zZS5TaGFyZEJ5dGVzRW50cnkSMQoMZm9yZ2V0X3N0YXRlGEYgASgLMhsucWdyYXBoLndpcmUudjEuRm9yZ2V0U3RhdGUSJgoGZGlnZXN0GBYgASgLMhYucWdyYXBoLndpcmUudjEuRGlnZXN0GjgKFkRlY2xhcmVkQWRkcmVzc2VzRW50cnkSCwoDa2V5GAEgASgNEg0KBXZhbHVlGAIgASgJOgI4ARoxCg9TaGFyZEJ5dGVzRW50cnkSCwoDa2V5GAEgASgNEg0KBXZhbHVlGAIgASgEOgI4AUoECD4QP0oECD8QQCKCAgoRUmViYWxhbmNpbmdTdGF0dXMSHwoXcmVtYWluaW5nX3JlcGxpY2FfY291bnQYASABKA0SFwoPcmVtYWluaW5nX2J5dGVzGAIgASgEEhoKEm1vdmluZ19zaGFyZF9jb3VudBgDIAEoDRIrCiNyZW1haW5pbmdfbGVhZGVyc2hpcF90cmFuc2Zlcl9jb3VudBgEIAEoDRIUCgxkb3duX3NlcnZlcnMYBSADKA0SFAoMbG9zdF9zZXJ2ZXJzGAYgAygNEhcKD3N0YWxsZWRfc2Vjb25kcxhGIAEoDRIQCghvYnN0YWNsZRgHIAEoCRITCgtpc19iYWxhbmNlZBgIIAEoCCJYCglJbml0U3RhdGUSFgoOYmluYXJ5X3ZlcnNpb24YASABKA0SGwoTcHJlcGFyZWRfY2x1c3Rlcl9pZBgCIAEoBhIWCg5qb2luX2FkZHJlc3NlcxgDIAMoCSJlCg5SZXN0b3JlUmVxdWVzdBIpCgRzdGVwGAEgASgOMhsucWdyYXBoLndpcmUudjEuUmVzdG9yZVN0ZXASCgoCaWQYAiABKAYSHAoUYW5jZXN0b3JfY2x1c3Rlcl9pZHMYAyADKAYiHwoJUHJvbW90aW9uEhIKCnJlc3RvcmVfaWQYASABKAYiogIKC1Jldm9jYXRpb25zEhIKCmNsdXN0ZXJfaWQYASABKAYSDgoGZGlnZXN0GAIgASgMEkEKC2dlbmVyYXRpb25zGAMgAygLMiwucWdyYXBoLndpcmUudjEuUmV2b2NhdGlvbnMuR2VuZXJhdGlvbnNFbnRyeRJDCgxyZXNlcnZhdGlvbnMYBCADKAsyLS5xZ3JhcGgud2lyZS52MS5SZXZvY2F0aW9ucy5SZXNlcnZhdGlvbnNFbnRyeRoyChBHZW5lcmF0aW9uc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoBDoCOAEaMwoRUmVzZXJ2YXRpb25zRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgEOgI4ASJECgpSb2xlQ2hhbmdlEiIKBHJvbGUYASABKAsyFC5xZ3JhcGgud2lyZS52MS5Sb2xlEhIKCmlzX2RlbGV0ZWQYAiABKAgiQAoQUmV2b2NhdGlvbkNoYW5nZRIMCgRuYW1lGAEgASgJEhIKCmlzX3Jldm9rZWQYAiABKAhKBAgDEARKBAgEEAUiQgoNRGlnZXN0UmVxdWVzdBINCgVzaGFyZBgBIAEoDRIKCgJpZBgCIAEoBhIWCg5saXN0ZWRfYnVja2V0cxgDIAMoDSLTAQoGRGlnZXN0EgoKAmlkGAEgASgGEg0KBWluZGV4GAIgASgEEhIKCmlzX2RhbWFnZWQYCSABKAgSEwoLaXNfY29tcGxldGUYAyABKAgSEgoKc3RhdGVfaGFzaBgEIAEoBhIVCg1idWNrZXRfaGFzaGVzGAUgAygGEhIKCml0ZW1fY291bnQYBiABKAQSKQoFaXRlbXMYByADKAsyGi5xZ3JhcGgud2lyZS52MS5JdGVtRGlnZXN0EhsKE2FyZV9pdGVtc190cnVuY2F0ZWQYCCABKAgiPgoKSXRlbURpZ2VzdBIVCg1jb2x1bW5fZmFtaWx5GAEgASgNEgsKA2tleRgCIAEoDBIMCgRoYXNoGAMgASgGInAKDkZvcmdldFByb3Bvc2FsEiYKBmJhbGxvdBgBIAEoCzIWLnFncmFwaC53aXJlLnYxLkJhbGxvdBIRCglmb3Jnb3R0ZW4YAiADKA0SDgoGc2VydmVyGAMgASgNEhMKC2lzX2RlZmVycmVkGAQgASgIIo4BCgtGb3JnZXRTdGF0ZRInCgdwcm9taXNlGAEgASgLMhYucWdyYXBoLndpcmUudjEuQmFsbG90EjAKCGFjY2VwdGVkGAIgASgLMh4ucWdyYXBoLndpcmUudjEuRm9yZ2V0UHJvcG9zYWwSEAoIZGVmZXJyZWQYBCADKA0SEgoKY2x1c3Rlcl9pZBgFIAEoBip1CgtSZXN0b3JlU3RlcBIcChhSRVNUT1JFX1NURVBfVU5TUEVDSUZJRUQQABIWChJSRVNUT1JFX1NURVBfQkVHSU4QARIXChNSRVNUT1JFX1NURVBfRklOSVNIEAISFwoTUkVTVE9SRV9TVEVQX0NBTkNFTBADQjZaNGdpdGh1Yi5jb20vZGFsbW9vci1mcmVpZ2h0L3FncmFwaC9pbnRlcm5hbC9iYXNlL3dpcmViBnByb3RvMw", [file_qgraph_wire_v1_function, file_qgraph_wire_v1_layout, file_qgraph_wire_v1_metadata, file_qgraph_wire_v1_standby]);
 
 /**
  * AdminRequest is answered by package server, outside the protocol state machine. One field is set.
@@ -153,6 +153,13 @@ export type AdminRequest = Message<"qgraph.wire.v1.AdminRequest"> & {
   undrain: string[];
 
   /**
+   * replaces Layout.preferred_zones
+   *
+   * @generated from field: qgraph.wire.v1.ZoneList prefer_zones = 320;
+   */
+  preferZones?: ZoneList | undefined;
+
+  /**
    * @generated from field: string forget = 24;
    */
   forget: string;
@@ -214,7 +221,7 @@ export type AdminRequest = Message<"qgraph.wire.v1.AdminRequest"> & {
   setChangeRetention?: ChangeRetention | undefined;
 
   /**
-   * Modifies drain, undrain and set_change_retention. If set, the request changes only a layout with this
+   * Modifies drain, undrain, prefer_zones and set_change_retention. If set, the request changes only a layout with this
    * operator_change_count, so that a delayed copy undoes no later request.
    *
    * @generated from field: optional uint64 expected_change_count = 181;
@@ -242,6 +249,23 @@ export type AdminRequest = Message<"qgraph.wire.v1.AdminRequest"> & {
  */
 export const AdminRequestSchema: GenMessage<AdminRequest> = /*@__PURE__*/
   messageDesc(file_qgraph_wire_v1_admin, 0);
+
+/**
+ * @generated from message qgraph.wire.v1.ZoneList
+ */
+export type ZoneList = Message<"qgraph.wire.v1.ZoneList"> & {
+  /**
+   * @generated from field: repeated string zones = 1;
+   */
+  zones: string[];
+};
+
+/**
+ * Describes the message qgraph.wire.v1.ZoneList.
+ * Use `create(ZoneListSchema)` to create a new message.
+ */
+export const ZoneListSchema: GenMessage<ZoneList> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_admin, 1);
 
 /**
  * @generated from message qgraph.wire.v1.AdminResponse
@@ -376,7 +400,7 @@ export type AdminResponse = Message<"qgraph.wire.v1.AdminResponse"> & {
  * Use `create(AdminResponseSchema)` to create a new message.
  */
 export const AdminResponseSchema: GenMessage<AdminResponse> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_admin, 1);
+  messageDesc(file_qgraph_wire_v1_admin, 2);
 
 /**
  * RebalancingStatus is the progress of the placement controller.
@@ -449,7 +473,7 @@ export type RebalancingStatus = Message<"qgraph.wire.v1.RebalancingStatus"> & {
  * Use `create(RebalancingStatusSchema)` to create a new message.
  */
 export const RebalancingStatusSchema: GenMessage<RebalancingStatus> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_admin, 2);
+  messageDesc(file_qgraph_wire_v1_admin, 3);
 
 /**
  * InitState is what `qgraph init` needs to know of a server that has no cluster.
@@ -480,7 +504,7 @@ export type InitState = Message<"qgraph.wire.v1.InitState"> & {
  * Use `create(InitStateSchema)` to create a new message.
  */
 export const InitStateSchema: GenMessage<InitState> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_admin, 3);
+  messageDesc(file_qgraph_wire_v1_admin, 4);
 
 /**
  * RestoreRequest changes Layout.restore.
@@ -511,7 +535,7 @@ export type RestoreRequest = Message<"qgraph.wire.v1.RestoreRequest"> & {
  * Use `create(RestoreRequestSchema)` to create a new message.
  */
 export const RestoreRequestSchema: GenMessage<RestoreRequest> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_admin, 4);
+  messageDesc(file_qgraph_wire_v1_admin, 5);
 
 /**
  * Promotion sets Restore.is_promoted. No request unsets it, so a repeated or delayed copy is harmless.
@@ -532,7 +556,7 @@ export type Promotion = Message<"qgraph.wire.v1.Promotion"> & {
  * Use `create(PromotionSchema)` to create a new message.
  */
 export const PromotionSchema: GenMessage<Promotion> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_admin, 5);
+  messageDesc(file_qgraph_wire_v1_admin, 6);
 
 /**
  * Revocations is a server's copy of the revocation list of a cluster below version 3.
@@ -572,7 +596,7 @@ export type Revocations = Message<"qgraph.wire.v1.Revocations"> & {
  * Use `create(RevocationsSchema)` to create a new message.
  */
 export const RevocationsSchema: GenMessage<Revocations> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_admin, 6);
+  messageDesc(file_qgraph_wire_v1_admin, 7);
 
 /**
  * @generated from message qgraph.wire.v1.RoleChange
@@ -596,7 +620,7 @@ export type RoleChange = Message<"qgraph.wire.v1.RoleChange"> & {
  * Use `create(RoleChangeSchema)` to create a new message.
  */
 export const RoleChangeSchema: GenMessage<RoleChange> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_admin, 7);
+  messageDesc(file_qgraph_wire_v1_admin, 8);
 
 /**
  * @generated from message qgraph.wire.v1.RevocationChange
@@ -618,7 +642,7 @@ export type RevocationChange = Message<"qgraph.wire.v1.RevocationChange"> & {
  * Use `create(RevocationChangeSchema)` to create a new message.
  */
 export const RevocationChangeSchema: GenMessage<RevocationChange> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_admin, 8);
+  messageDesc(file_qgraph_wire_v1_admin, 9);
 
 /**
  * DigestRequest is also the log entry that makes each replica of a shard digest its state.
@@ -649,7 +673,7 @@ export type DigestRequest = Message<"qgraph.wire.v1.DigestRequest"> & {
  * Use `create(DigestRequestSchema)` to create a new message.
  */
 export const DigestRequestSchema: GenMessage<DigestRequest> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_admin, 9);
+  messageDesc(file_qgraph_wire_v1_admin, 10);
 
 /**
  * Digest summarizes a replica's state at one log index.
@@ -718,7 +742,7 @@ export type Digest = Message<"qgraph.wire.v1.Digest"> & {
  * Use `create(DigestSchema)` to create a new message.
  */
 export const DigestSchema: GenMessage<Digest> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_admin, 10);
+  messageDesc(file_qgraph_wire_v1_admin, 11);
 
 /**
  * @generated from message qgraph.wire.v1.ItemDigest
@@ -747,7 +771,7 @@ export type ItemDigest = Message<"qgraph.wire.v1.ItemDigest"> & {
  * Use `create(ItemDigestSchema)` to create a new message.
  */
 export const ItemDigestSchema: GenMessage<ItemDigest> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_admin, 11);
+  messageDesc(file_qgraph_wire_v1_admin, 12);
 
 /**
  * ForgetProposal is phase 1a of the agreement on the next addition to Layout.forgotten or, with a server, phase 2a.
@@ -785,7 +809,7 @@ export type ForgetProposal = Message<"qgraph.wire.v1.ForgetProposal"> & {
  * Use `create(ForgetProposalSchema)` to create a new message.
  */
 export const ForgetProposalSchema: GenMessage<ForgetProposal> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_admin, 12);
+  messageDesc(file_qgraph_wire_v1_admin, 13);
 
 /**
  * ForgetState is a server's durable state as an acceptor of ForgetProposal.
@@ -819,7 +843,7 @@ export type ForgetState = Message<"qgraph.wire.v1.ForgetState"> & {
  * Use `create(ForgetStateSchema)` to create a new message.
  */
 export const ForgetStateSchema: GenMessage<ForgetState> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_admin, 13);
+  messageDesc(file_qgraph_wire_v1_admin, 14);
 
 /**
  * @generated from enum qgraph.wire.v1.RestoreStep
