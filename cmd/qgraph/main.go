@@ -77,6 +77,7 @@ func newRootCommand(arguments ...string) *cobra.Command {
 		newChangesCommand(),
 		newFunctionCommand(),
 		newIndexCommand(),
+		newSchemaCommand(),
 		newImportCommand(),
 		newExportCommand(),
 		newBackupCommand(),

@@ -38,6 +38,8 @@ func (s *session) startIndexRequest(ctx context.Context, request *wire.Request) 
 		if _, isChange := change.GetChangedName(); isChange && !response.Indexes.GetIsOutdated() {
 			change.ExpectedChangeCount, change.RequiresUndroppedName = nil, false
 			server.audit.RecordAction(s.actor, audit.DescribeRequest(&wire.Request{Operation: request.Operation}), response.Failure)
+		} else if change.Schemas.IsChange() && !response.Indexes.GetSchemas().GetIsOutdated() {
+			server.audit.RecordAction(s.actor, audit.DescribeRequest(change), response.Failure)
 		}
 		sendResponse(response)
 	}()
@@ -55,6 +57,9 @@ func (s *Server) handleIndexRequest(ctx context.Context, principal *auth.Princip
 		response.Indexes.Indexes = slices.DeleteFunc(response.Indexes.Indexes, func(status *wire.IndexStatus) bool {
 			return !principal.CanRead(status.Definition.Prefix)
 		})
+		if listed := response.Indexes.Schemas; listed != nil {
+			listed.Schemas = slices.DeleteFunc(listed.Schemas, func(status *wire.SchemaStatus) bool { return !principal.CanRead(status.Schema.Prefix) })
+		}
 	} else if response.Failure = txn.ConvertError(err); response.Failure == nil {
 		response.Failure = wire.NewFailure(wire.Code_CODE_RETRY, "%v", err)
 	}

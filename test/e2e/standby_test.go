@@ -28,6 +28,7 @@ func (r commandRunner) expectPromotedMetadata() {
 	r.withGroup("former").expectFailure("no role has a group", "get", "truck/1")
 	r.withName("carol").expectFailure("is revoked", "get", "truck/1")
 	r.withName("dave").mustRun("get", "truck/1")
+	r.expectFailure(`object "shipment/typed/1" violates the schema`, "call", "increment", "shipment/typed/1", "shipment/typed/1")
 	requireNoError(r.t, r.checkRetention(fleetMaxAge))
 }
 
@@ -43,6 +44,7 @@ func TestStandbyHasEveryKindOfMetadata(t *testing.T) {
 	startStandby(followed)
 	followed.expectFailure("send this change to the primary", "role", "set", "local", "--group=former", "--admin")
 	primary.writeFleetMetadata()
+	primary.mustRun("schema", "set", "shipment/typed/", writeWeightSchema(t))
 	primary.expectFailure("is not empty", "standby", "init", "--primary", seeded.address)
 	primary.expectFailure("is no primary", "standby", "init", "--primary", followed.address)
 

@@ -13,6 +13,7 @@ import { checkMaxQueueDelay } from "./queuedelay.js";
 import { Requester, RetryBudget } from "./requester.js";
 import { Router } from "./router.js";
 import { Runner } from "./runner.js";
+import { dropSchema, listSchemas, type SchemaList, type SchemaOptions, setSchema } from "./schemas.js";
 import type { ReadTransaction, Transaction } from "./transaction.js";
 import { Watcher } from "./watcher.js";
 import type { WatchOptions } from "./watchoptions.js";
@@ -116,6 +117,24 @@ export class Client {
   /** Removes an index, and returns once no writer maintains it. It needs the admin right. */
   dropIndex(name: string, options: CallOptions = {}): Promise<void> {
     return this.#runWithDeadline(options, (deadline) => dropIndex(this.#createRequester(deadline, {}), name));
+  }
+
+  /**
+   * Declares or replaces the JSON Schema, or its text, of the objects whose keys start with `prefix`, and returns once it is in force.
+   * A write that violates it then fails with "invalid", and `listSchemas` has the check of the existing objects. It needs the admin right.
+   */
+  setSchema(prefix: string, schema: object | boolean | string, options: SchemaOptions = {}): Promise<void> {
+    return this.#runWithDeadline(options, (deadline) => setSchema(this.#createRequester(deadline, {}), prefix, schema, options.expectedVersion));
+  }
+
+  /** Returns the schemas whose prefixes the client may read. */
+  listSchemas(options: CallOptions = {}): Promise<SchemaList> {
+    return this.#runWithDeadline(options, (deadline) => listSchemas(this.#createRequester(deadline, {})));
+  }
+
+  /** Removes the schema of `prefix`, and returns once no shard enforces it. It needs the admin right. */
+  dropSchema(prefix: string, options: SchemaOptions = {}): Promise<void> {
+    return this.#runWithDeadline(options, (deadline) => dropSchema(this.#createRequester(deadline, {}), prefix, options.expectedVersion));
   }
 
   /** Closes the connection. Calls in progress fail with "closed" or PendingError. */

@@ -12,6 +12,7 @@ export type ErrorCode =
   | "permission_denied"
   | "outcome_expired"
   | "cursor_expired"
+  | "outdated_version"
   | "idempotency_key_reused"
   | "function_failed"
   | "read_only"

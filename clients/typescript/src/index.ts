@@ -7,6 +7,7 @@ export type { Index, IndexStatus } from "./indexes.js";
 export { GraphObject, type Ref } from "./object.js";
 export type { ClientOptions, IdempotentOptions, Stats, TlsOptions, TransactionOptions } from "./options.js";
 export type { Page, Query, QueryValue, Totals } from "./query.js";
+export type { SchemaList, SchemaOptions, SchemaStatus, SchemaViolation } from "./schemas.js";
 export type { ReadTransaction, ScanOptions, Transaction, TraverseOptions } from "./transaction.js";
 export type { Counter, Frame } from "./watched.js";
 export type { Watcher } from "./watcher.js";

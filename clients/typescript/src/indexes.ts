@@ -59,7 +59,7 @@ const statusMembers = ["state", "progress", "objectCount", "error", "expiryPause
 /** The refusals of a creation or drop that also fence its other copies. */
 const fencingCodes = ["not_found", "invalid", "too_large"];
 
-const pollBackoff = { firstMs: 10, limitMs: 250 };
+export const pollBackoff = { firstMs: 10, limitMs: 250 };
 
 type IndexRequest = MessageInitShape<typeof wire.IndexRequestSchema> & { $typeName?: never };
 
@@ -90,10 +90,10 @@ async function sendChange(requester: Requester, change: IndexRequest): Promise<w
 }
 
 /** Returns `error` itself if it shows that no copy of a creation or drop can take effect. */
-function markUnknownOutcome(error: unknown, isRepeated: boolean): unknown {
+export function markUnknownOutcome(error: unknown, isRepeated: boolean, subject = "index"): unknown {
   const finalCodes = isRepeated ? fencingCodes : [...fencingCodes, "permission_denied", "overloaded"];
   if (!(error instanceof QGraphError) || finalCodes.includes(error.code)) return error;
-  const outcome = "the outcome is unknown: the request may take effect until another call to change that index succeeds";
+  const outcome = `the outcome is unknown: the request may take effect until another call to change that ${subject} succeeds`;
   return new QGraphError(error.code, `${error.message.replace(/^qgraph: /, "")}; ${outcome}`, { cause: error });
 }
 

@@ -4,6 +4,7 @@ export * from "./generated/qgraph/wire/v1/index_pb.js";
 export * from "./generated/qgraph/wire/v1/feed_pb.js";
 export * from "./generated/qgraph/wire/v1/lock_pb.js";
 export * from "./generated/qgraph/wire/v1/query_pb.js";
+export * from "./generated/qgraph/wire/v1/schema_pb.js";
 export * from "./generated/qgraph/wire/v1/transaction_pb.js";
 export * from "./generated/qgraph/wire/v1/view_pb.js";
 export * from "./generated/qgraph/wire/v1/watch_pb.js";

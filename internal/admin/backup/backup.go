@@ -97,7 +97,7 @@ func (c *Capture) WriteBackup(ctx context.Context, output io.Writer, progress Pr
 		if registry, found, err := FindIndexRegistry(objects); err != nil {
 			return err
 		} else if found {
-			summary.Indexes = registry.ListDeclared()
+			summary.Indexes, summary.Schemas = registry.ListDeclared(), registry.ListSchemas()
 		}
 		return file.WriteObjects(objects)
 	})

@@ -93,6 +93,9 @@ func (r *restorer) run(ctx context.Context, input io.ReadSeeker) error {
 	if err == nil && !state.IsComplete { // after step 6, an operator may have dropped an index
 		err = r.restoreIndexes(ctx, r.summary.Indexes)
 	}
+	if err == nil && !state.IsComplete {
+		err = r.restoreSchemas(ctx)
+	}
 	if err == nil && !state.IsComplete { // last, so that a restored change feed lacks the restore's own writes
 		err = r.restoreMetadata(ctx)
 	}
@@ -176,9 +179,12 @@ func (r *restorer) callAdmin(ctx context.Context, request *wire.AdminRequest) (r
 	return response, err
 }
 
-// checkUnused returns errNotEmpty if the cluster has an object or an index.
+// checkUnused returns errNotEmpty if the cluster has an object, a schema or an index.
 func (r *restorer) checkUnused(ctx context.Context) error {
 	if err := r.checkEmpty(ctx); err != nil {
+		return err
+	}
+	if err := r.checkNoSchemas(ctx); err != nil {
 		return err
 	}
 	return r.checkNoIndexes(ctx)

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/session"
 	"github.com/dalmoor-freight/qgraph/internal/client/snapshot"
@@ -40,6 +41,12 @@ type ChunkVisitor func(shard int, objects []*wire.SnapshotObject) error
 // ReadLocations passes the forwarding records of a snapshot, and its objects with a group, to visit.
 func ReadLocations(ctx context.Context, connected *session.Session, visit ChunkVisitor) error {
 	return readShards(ctx, snapshot.Config{Runtime: connected, ListsLocations: true}, SilentProgress{}, visit)
+}
+
+// ReadPrefix passes the application's objects under prefix in a snapshot to visit.
+func ReadPrefix(ctx context.Context, connected *session.Session, prefix string, visit ChunkVisitor) error {
+	config := snapshot.Config{Runtime: connected, Start: max(prefix, keyspace.FirstApplicationKey), End: keyspace.FindPrefixEnd(prefix)}
+	return readShards(ctx, config, SilentProgress{}, visit)
 }
 
 // ReadAll passes every object of a snapshot to visit, system objects included.

@@ -110,11 +110,14 @@ func (s controlStore) sealStandby(ctx context.Context, isLossless bool) (control
 	})
 }
 
-// prepareToServe completes the last cut, and gives a sealed standby its own indexes, feed and consumers.
+// prepareToServe completes the last cut, and gives a sealed standby its own indexes, schemas, feed and consumers.
 func (s controlStore) prepareToServe(ctx context.Context, stored control, report func(string)) (control, error) {
 	lastCursor, err := s.newApplier().Recover(ctx)
 	if err == nil {
 		err = s.completeIndexes(ctx, report)
+	}
+	if err == nil {
+		err = s.enforceSchemas(ctx)
 	}
 	if err != nil {
 		return stored, err

@@ -8,9 +8,10 @@ import (
 
 // Catalog is a compiled wire.IndexCatalog. It is immutable, and nil is the empty catalog of version 0.
 type Catalog struct {
-	source   *wire.IndexCatalog
-	indexes  []*Index
-	prefixes *wire.IndexedPrefixes
+	source  *wire.IndexCatalog
+	indexes []*Index
+	// indexedPrefixes has those of the indexes. prefixes also has those of the schemas, whose check needs the bodies that a batch overwrites.
+	indexedPrefixes, prefixes *wire.IndexedPrefixes
 
 	hasValuePartitions bool
 }
@@ -29,6 +30,10 @@ func CompileCatalog(source *wire.IndexCatalog) (*Catalog, error) {
 		if x.IsConstraint() {
 			c.prefixes.ConstrainedPrefixes = append(c.prefixes.ConstrainedPrefixes, x.Definition.Prefix)
 		}
+	}
+	c.indexedPrefixes = c.prefixes.CloneVT()
+	for _, schema := range c.source.Schemas {
+		c.prefixes.Prefixes, c.prefixes.ConstrainedPrefixes = append(c.prefixes.Prefixes, schema.Prefix), append(c.prefixes.ConstrainedPrefixes, schema.Prefix)
 	}
 	return c, nil
 }
@@ -92,7 +97,7 @@ func (c *Catalog) FindByEntryKey(key string) *Index {
 
 // CoversKey reports whether the object with key may have entries in any index.
 func (c *Catalog) CoversKey(key string) bool {
-	return c != nil && c.prefixes.CoversKey(key)
+	return c != nil && c.indexedPrefixes.CoversKey(key)
 }
 
 // DeriveChanges returns the effect on all indexes of replacing previous by next. It fails with ErrUnfitValue, or

@@ -10,7 +10,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/tidwall/gjson"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/jsontext"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -94,22 +93,11 @@ type document struct {
 	hasByteOrderMark bool
 }
 
-// findValue returns the value in an encoded wire.Content.
-func findValue(content []byte) (value string) {
-	const valueField = 1
-	wire.VisitFields(content, func(number protowire.Number, data []byte) {
-		if number == valueField {
-			value = wire.ViewString(data)
-		}
-	})
-	return value
-}
-
 // parseValue reports whether f can read the object's value as JSON.
 func (d *document) parseValue(f *field) (isJSON bool) {
 	if !d.isParsed {
 		var value string
-		value, d.hasByteOrderMark = strings.CutPrefix(findValue(d.content), "\ufeff")
+		value, d.hasByteOrderMark = strings.CutPrefix(wire.FindValue(d.content), "\ufeff")
 		// Unlike gjson.Valid, json.Valid limits the depth of nesting.
 		if json.Valid([]byte(value)) {
 			d.root = gjson.Parse(value)
@@ -177,7 +165,7 @@ func (d *document) describeUnfitMember(f *field, comparesContainers bool) (descr
 	if f.kind == referenceField {
 		return ""
 	}
-	if !d.parseValue(f) && findValue(d.content) != "" {
+	if !d.parseValue(f) && wire.FindValue(d.content) != "" {
 		return "its value is not JSON"
 	}
 	d.visitMembers(f, func(member gjson.Result) {

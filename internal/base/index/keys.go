@@ -42,4 +42,4 @@ func EncodeEntryContent(objectKey string) []byte {
 }
 
 // DecodeEntryContent returns the key of an entry's object. It shares the memory of content.
-func DecodeEntryContent(content []byte) (objectKey string) { return findValue(content) }
+func DecodeEntryContent(content []byte) (objectKey string) { return wire.FindValue(content) }

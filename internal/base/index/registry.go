@@ -54,7 +54,7 @@ func (r Registry) ListDeclared() (declared []*wire.CatalogIndex) {
 // IsInstalled reports whether every shard has logged the published catalog.
 func (r Registry) IsInstalled() bool { return r.InstalledVersion == r.Catalog.Version }
 
-// PublishCatalog moves each index that is due to its next state (H10), and reports whether it has changed r.
+// PublishCatalog moves each index that is due to its next state (H10), publishes the schemas, and reports whether it has changed r.
 // It waits until every shard has the previous version (H9).
 func (r Registry) PublishCatalog(shardCount uint32) (isChanged bool) {
 	if !r.IsInstalled() {
@@ -69,7 +69,7 @@ func (r Registry) PublishCatalog(shardCount uint32) (isChanged bool) {
 			record.ChangedVersion, r.Catalog.Version = version, version
 		}
 	}
-	return len(r.Records) < recordCount || !r.IsInstalled()
+	return r.publishSchemas(version, shardCount) || len(r.Records) < recordCount || !r.IsInstalled()
 }
 
 func (r Registry) advanceState(record *wire.IndexRecord, shardCount uint32) (isChanged bool) {

@@ -22,7 +22,9 @@ var restrictedValues = []string{
 func TestAllowedEntriesBelongToAllowedObjects(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		drawValue := func(label string) string { return rapid.SampledFrom(restrictedValues).Draw(t, label) }
-		drawField := func(label string) string { return rapid.SampledFrom([]string{"a", "a", "a[]", "a:nocase"}).Draw(t, label) }
+		drawField := func(label string) string {
+			return rapid.SampledFrom([]string{"a", "a", "a[]", "a:nocase"}).Draw(t, label)
+		}
 		allowed, own, a := drawValue("allowed"), drawField("restricted field"), drawField("indexed field")
 		restriction, err := CompileRestriction("s/", map[string][]string{own: {allowed}})
 		if err != nil {

@@ -189,11 +189,13 @@ func (x *IndexDefinition) GetPartitionBy() string {
 
 // IndexCatalog lists the indexes that writers maintain (H9).
 type IndexCatalog struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Indexes       []*CatalogIndex        `protobuf:"bytes,2,rep,name=indexes,proto3" json:"indexes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Version        uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Indexes        []*CatalogIndex        `protobuf:"bytes,2,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	Schemas        []*Schema              `protobuf:"bytes,20,rep,name=schemas,proto3" json:"schemas,omitempty"`                                      // that writers enforce (H12), ascending by prefix
+	SchemasVersion uint64                 `protobuf:"varint,21,opt,name=schemas_version,json=schemasVersion,proto3" json:"schemas_version,omitempty"` // the version that has last changed them
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *IndexCatalog) Reset() {
@@ -238,6 +240,20 @@ func (x *IndexCatalog) GetIndexes() []*CatalogIndex {
 		return x.Indexes
 	}
 	return nil
+}
+
+func (x *IndexCatalog) GetSchemas() []*Schema {
+	if x != nil {
+		return x.Schemas
+	}
+	return nil
+}
+
+func (x *IndexCatalog) GetSchemasVersion() uint64 {
+	if x != nil {
+		return x.SchemasVersion
+	}
+	return 0
 }
 
 type CatalogIndex struct {
@@ -687,6 +703,7 @@ type IndexRegistry struct {
 	NameChanges         []*IndexNameChange     `protobuf:"bytes,6,rep,name=name_changes,json=nameChanges,proto3" json:"name_changes,omitempty"`                            // the last one of each recent name, the oldest first
 	UnlistedChangeCount uint64                 `protobuf:"varint,7,opt,name=unlisted_change_count,json=unlistedChangeCount,proto3" json:"unlisted_change_count,omitempty"` // that of the last request that name_changes does not cover
 	HasUnlistedDrop     bool                   `protobuf:"varint,8,opt,name=has_unlisted_drop,json=hasUnlistedDrop,proto3" json:"has_unlisted_drop,omitempty"`             // a name that was dropped has left name_changes
+	Schemas             *SchemaRegistry        `protobuf:"bytes,20,opt,name=schemas,proto3" json:"schemas,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -777,6 +794,165 @@ func (x *IndexRegistry) GetHasUnlistedDrop() bool {
 	return false
 }
 
+func (x *IndexRegistry) GetSchemas() *SchemaRegistry {
+	if x != nil {
+		return x.Schemas
+	}
+	return nil
+}
+
+type SchemaRegistry struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Records              []*SchemaRecord        `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`                                                          // ascending by prefix
+	ChangeCount          uint64                 `protobuf:"varint,2,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`                              // of the requests to change a schema
+	UnlistedChangeCount  uint64                 `protobuf:"varint,3,opt,name=unlisted_change_count,json=unlistedChangeCount,proto3" json:"unlisted_change_count,omitempty"`    // that of the last request about a prefix that has no record
+	PublishedChangeCount uint64                 `protobuf:"varint,4,opt,name=published_change_count,json=publishedChangeCount,proto3" json:"published_change_count,omitempty"` // the catalog has the result of this many
+	PreviousChangeCount  uint64                 `protobuf:"varint,5,opt,name=previous_change_count,json=previousChangeCount,proto3" json:"previous_change_count,omitempty"`    // the same, for an earlier catalog that every shard has logged
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *SchemaRegistry) Reset() {
+	*x = SchemaRegistry{}
+	mi := &file_qgraph_wire_v1_index_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SchemaRegistry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SchemaRegistry) ProtoMessage() {}
+
+func (x *SchemaRegistry) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_wire_v1_index_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SchemaRegistry.ProtoReflect.Descriptor instead.
+func (*SchemaRegistry) Descriptor() ([]byte, []int) {
+	return file_qgraph_wire_v1_index_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SchemaRegistry) GetRecords() []*SchemaRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *SchemaRegistry) GetChangeCount() uint64 {
+	if x != nil {
+		return x.ChangeCount
+	}
+	return 0
+}
+
+func (x *SchemaRegistry) GetUnlistedChangeCount() uint64 {
+	if x != nil {
+		return x.UnlistedChangeCount
+	}
+	return 0
+}
+
+func (x *SchemaRegistry) GetPublishedChangeCount() uint64 {
+	if x != nil {
+		return x.PublishedChangeCount
+	}
+	return 0
+}
+
+func (x *SchemaRegistry) GetPreviousChangeCount() uint64 {
+	if x != nil {
+		return x.PreviousChangeCount
+	}
+	return 0
+}
+
+type SchemaRecord struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Schema         *Schema                `protobuf:"bytes,1,opt,name=schema,proto3" json:"schema,omitempty"`
+	ChangeCount    uint64                 `protobuf:"varint,2,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`          // of the registry, after the last request about the prefix
+	CatalogVersion uint64                 `protobuf:"varint,3,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"` // from which the schema is enforced; 0: it is not published yet
+	Cursors        []*IndexCursor         `protobuf:"bytes,4,rep,name=cursors,proto3" json:"cursors,omitempty"`                                      // what is left of the check of existing objects
+	Findings       *SchemaFindings        `protobuf:"bytes,5,opt,name=findings,proto3" json:"findings,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *SchemaRecord) Reset() {
+	*x = SchemaRecord{}
+	mi := &file_qgraph_wire_v1_index_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SchemaRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SchemaRecord) ProtoMessage() {}
+
+func (x *SchemaRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_wire_v1_index_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SchemaRecord.ProtoReflect.Descriptor instead.
+func (*SchemaRecord) Descriptor() ([]byte, []int) {
+	return file_qgraph_wire_v1_index_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SchemaRecord) GetSchema() *Schema {
+	if x != nil {
+		return x.Schema
+	}
+	return nil
+}
+
+func (x *SchemaRecord) GetChangeCount() uint64 {
+	if x != nil {
+		return x.ChangeCount
+	}
+	return 0
+}
+
+func (x *SchemaRecord) GetCatalogVersion() uint64 {
+	if x != nil {
+		return x.CatalogVersion
+	}
+	return 0
+}
+
+func (x *SchemaRecord) GetCursors() []*IndexCursor {
+	if x != nil {
+		return x.Cursors
+	}
+	return nil
+}
+
+func (x *SchemaRecord) GetFindings() *SchemaFindings {
+	if x != nil {
+		return x.Findings
+	}
+	return nil
+}
+
 // IndexNameChange is the last request about one name.
 type IndexNameChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -789,7 +965,7 @@ type IndexNameChange struct {
 
 func (x *IndexNameChange) Reset() {
 	*x = IndexNameChange{}
-	mi := &file_qgraph_wire_v1_index_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_index_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +977,7 @@ func (x *IndexNameChange) String() string {
 func (*IndexNameChange) ProtoMessage() {}
 
 func (x *IndexNameChange) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_index_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_index_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +990,7 @@ func (x *IndexNameChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexNameChange.ProtoReflect.Descriptor instead.
 func (*IndexNameChange) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_index_proto_rawDescGZIP(), []int{10}
+	return file_qgraph_wire_v1_index_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *IndexNameChange) GetNameHash() uint64 {
@@ -859,7 +1035,7 @@ type IndexRecord struct {
 
 func (x *IndexRecord) Reset() {
 	*x = IndexRecord{}
-	mi := &file_qgraph_wire_v1_index_proto_msgTypes[11]
+	mi := &file_qgraph_wire_v1_index_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +1047,7 @@ func (x *IndexRecord) String() string {
 func (*IndexRecord) ProtoMessage() {}
 
 func (x *IndexRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_index_proto_msgTypes[11]
+	mi := &file_qgraph_wire_v1_index_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +1060,7 @@ func (x *IndexRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRecord.ProtoReflect.Descriptor instead.
 func (*IndexRecord) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_index_proto_rawDescGZIP(), []int{11}
+	return file_qgraph_wire_v1_index_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *IndexRecord) GetId() uint64 {
@@ -983,7 +1159,7 @@ type IndexCursor struct {
 
 func (x *IndexCursor) Reset() {
 	*x = IndexCursor{}
-	mi := &file_qgraph_wire_v1_index_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_index_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1171,7 @@ func (x *IndexCursor) String() string {
 func (*IndexCursor) ProtoMessage() {}
 
 func (x *IndexCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_index_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_index_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1184,7 @@ func (x *IndexCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexCursor.ProtoReflect.Descriptor instead.
 func (*IndexCursor) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_index_proto_rawDescGZIP(), []int{12}
+	return file_qgraph_wire_v1_index_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *IndexCursor) GetRange() uint32 {
@@ -1041,16 +1217,17 @@ type IndexRequest struct {
 	ResumeExpiry *string                `protobuf:"bytes,7,opt,name=resume_expiry,json=resumeExpiry,proto3,oneof" json:"resume_expiry,omitempty"`
 	// If set, the request applies only if no other about its name has followed this IndexRegistry.change_count. So a
 	// delayed copy undoes no later request.
-	ExpectedChangeCount   *uint64 `protobuf:"varint,3,opt,name=expected_change_count,json=expectedChangeCount,proto3,oneof" json:"expected_change_count,omitempty"`
-	Replaces              bool    `protobuf:"varint,4,opt,name=replaces,proto3" json:"replaces,omitempty"`                                                          // create builds a new index beside the one with its name, and then drops that
-	RequiresUndroppedName bool    `protobuf:"varint,5,opt,name=requires_undropped_name,json=requiresUndroppedName,proto3" json:"requires_undropped_name,omitempty"` // create adds no index with a name that has ever been dropped
+	ExpectedChangeCount   *uint64        `protobuf:"varint,3,opt,name=expected_change_count,json=expectedChangeCount,proto3,oneof" json:"expected_change_count,omitempty"`
+	Replaces              bool           `protobuf:"varint,4,opt,name=replaces,proto3" json:"replaces,omitempty"`                                                          // create builds a new index beside the one with its name, and then drops that
+	RequiresUndroppedName bool           `protobuf:"varint,5,opt,name=requires_undropped_name,json=requiresUndroppedName,proto3" json:"requires_undropped_name,omitempty"` // create adds no index with a name that has ever been dropped
+	Schemas               *SchemaRequest `protobuf:"bytes,20,opt,name=schemas,proto3" json:"schemas,omitempty"`                                                            // instead of all else
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
 
 func (x *IndexRequest) Reset() {
 	*x = IndexRequest{}
-	mi := &file_qgraph_wire_v1_index_proto_msgTypes[13]
+	mi := &file_qgraph_wire_v1_index_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1239,7 @@ func (x *IndexRequest) String() string {
 func (*IndexRequest) ProtoMessage() {}
 
 func (x *IndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_index_proto_msgTypes[13]
+	mi := &file_qgraph_wire_v1_index_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1252,7 @@ func (x *IndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRequest.ProtoReflect.Descriptor instead.
 func (*IndexRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_index_proto_rawDescGZIP(), []int{13}
+	return file_qgraph_wire_v1_index_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *IndexRequest) GetCreate() *IndexDefinition {
@@ -1127,6 +1304,13 @@ func (x *IndexRequest) GetRequiresUndroppedName() bool {
 	return false
 }
 
+func (x *IndexRequest) GetSchemas() *SchemaRequest {
+	if x != nil {
+		return x.Schemas
+	}
+	return nil
+}
+
 type IndexResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // of the index that is being created or dropped
@@ -1134,13 +1318,14 @@ type IndexResponse struct {
 	ChangeCount   uint64                 `protobuf:"varint,3,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"` // as in IndexRegistry
 	IsOutdated    bool                   `protobuf:"varint,4,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`    // the request had no effect, because of its expected_change_count
 	IsRedundant   bool                   `protobuf:"varint,5,opt,name=is_redundant,json=isRedundant,proto3" json:"is_redundant,omitempty"` // the same, but the index that it is to create exists; is_outdated is then not set
+	Schemas       *SchemaResponse        `protobuf:"bytes,20,opt,name=schemas,proto3" json:"schemas,omitempty"`                            // instead of all else
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IndexResponse) Reset() {
 	*x = IndexResponse{}
-	mi := &file_qgraph_wire_v1_index_proto_msgTypes[14]
+	mi := &file_qgraph_wire_v1_index_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1337,7 @@ func (x *IndexResponse) String() string {
 func (*IndexResponse) ProtoMessage() {}
 
 func (x *IndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_index_proto_msgTypes[14]
+	mi := &file_qgraph_wire_v1_index_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1350,7 @@ func (x *IndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexResponse.ProtoReflect.Descriptor instead.
 func (*IndexResponse) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_index_proto_rawDescGZIP(), []int{14}
+	return file_qgraph_wire_v1_index_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *IndexResponse) GetId() uint64 {
@@ -1203,6 +1388,13 @@ func (x *IndexResponse) GetIsRedundant() bool {
 	return false
 }
 
+func (x *IndexResponse) GetSchemas() *SchemaResponse {
+	if x != nil {
+		return x.Schemas
+	}
+	return nil
+}
+
 type IndexStatus struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Id             uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1222,7 +1414,7 @@ type IndexStatus struct {
 
 func (x *IndexStatus) Reset() {
 	*x = IndexStatus{}
-	mi := &file_qgraph_wire_v1_index_proto_msgTypes[15]
+	mi := &file_qgraph_wire_v1_index_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1426,7 @@ func (x *IndexStatus) String() string {
 func (*IndexStatus) ProtoMessage() {}
 
 func (x *IndexStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_index_proto_msgTypes[15]
+	mi := &file_qgraph_wire_v1_index_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1439,7 @@ func (x *IndexStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexStatus.ProtoReflect.Descriptor instead.
 func (*IndexStatus) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_index_proto_rawDescGZIP(), []int{15}
+	return file_qgraph_wire_v1_index_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *IndexStatus) GetId() uint64 {
@@ -1331,7 +1523,7 @@ var File_qgraph_wire_v1_index_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_index_proto_rawDesc = "" +
 	"\n" +
-	"\x1aqgraph/wire/v1/index.proto\x12\x0eqgraph.wire.v1\"\xd9\x02\n" +
+	"\x1aqgraph/wire/v1/index.proto\x12\x0eqgraph.wire.v1\x1a\x1bqgraph/wire/v1/schema.proto\"\xd9\x02\n" +
 	"\x0fIndexDefinition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x16\n" +
@@ -1344,10 +1536,12 @@ const file_qgraph_wire_v1_index_proto_rawDesc = "" +
 	"\x14expire_after_seconds\x18\a \x01(\rH\x00R\x12expireAfterSeconds\x88\x01\x01\x12)\n" +
 	"\x10encoding_version\x18\b \x01(\rR\x0fencodingVersion\x12!\n" +
 	"\fpartition_by\x18\t \x01(\tR\vpartitionByB\x17\n" +
-	"\x15_expire_after_seconds\"`\n" +
+	"\x15_expire_after_seconds\"\xbb\x01\n" +
 	"\fIndexCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x126\n" +
-	"\aindexes\x18\x02 \x03(\v2\x1c.qgraph.wire.v1.CatalogIndexR\aindexes\"\x91\x01\n" +
+	"\aindexes\x18\x02 \x03(\v2\x1c.qgraph.wire.v1.CatalogIndexR\aindexes\x120\n" +
+	"\aschemas\x18\x14 \x03(\v2\x16.qgraph.wire.v1.SchemaR\aschemas\x12'\n" +
+	"\x0fschemas_version\x18\x15 \x01(\x04R\x0eschemasVersion\"\x91\x01\n" +
 	"\fCatalogIndex\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\n" +
@@ -1378,7 +1572,7 @@ const file_qgraph_wire_v1_index_proto_rawDesc = "" +
 	"\x0fUniqueViolation\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\tR\x05index\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12!\n" +
-	"\fexisting_key\x18\x03 \x01(\tR\vexistingKey\"\x8b\x03\n" +
+	"\fexisting_key\x18\x03 \x01(\tR\vexistingKey\"\xc5\x03\n" +
 	"\rIndexRegistry\x126\n" +
 	"\acatalog\x18\x01 \x01(\v2\x1c.qgraph.wire.v1.IndexCatalogR\acatalog\x12+\n" +
 	"\x11installed_version\x18\x02 \x01(\x04R\x10installedVersion\x12\x17\n" +
@@ -1387,7 +1581,20 @@ const file_qgraph_wire_v1_index_proto_rawDesc = "" +
 	"\fchange_count\x18\x05 \x01(\x04R\vchangeCount\x12B\n" +
 	"\fname_changes\x18\x06 \x03(\v2\x1f.qgraph.wire.v1.IndexNameChangeR\vnameChanges\x122\n" +
 	"\x15unlisted_change_count\x18\a \x01(\x04R\x13unlistedChangeCount\x12*\n" +
-	"\x11has_unlisted_drop\x18\b \x01(\bR\x0fhasUnlistedDrop\"r\n" +
+	"\x11has_unlisted_drop\x18\b \x01(\bR\x0fhasUnlistedDrop\x128\n" +
+	"\aschemas\x18\x14 \x01(\v2\x1e.qgraph.wire.v1.SchemaRegistryR\aschemas\"\x89\x02\n" +
+	"\x0eSchemaRegistry\x126\n" +
+	"\arecords\x18\x01 \x03(\v2\x1c.qgraph.wire.v1.SchemaRecordR\arecords\x12!\n" +
+	"\fchange_count\x18\x02 \x01(\x04R\vchangeCount\x122\n" +
+	"\x15unlisted_change_count\x18\x03 \x01(\x04R\x13unlistedChangeCount\x124\n" +
+	"\x16published_change_count\x18\x04 \x01(\x04R\x14publishedChangeCount\x122\n" +
+	"\x15previous_change_count\x18\x05 \x01(\x04R\x13previousChangeCount\"\xfd\x01\n" +
+	"\fSchemaRecord\x12.\n" +
+	"\x06schema\x18\x01 \x01(\v2\x16.qgraph.wire.v1.SchemaR\x06schema\x12!\n" +
+	"\fchange_count\x18\x02 \x01(\x04R\vchangeCount\x12'\n" +
+	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\x125\n" +
+	"\acursors\x18\x04 \x03(\v2\x1b.qgraph.wire.v1.IndexCursorR\acursors\x12:\n" +
+	"\bfindings\x18\x05 \x01(\v2\x1e.qgraph.wire.v1.SchemaFindingsR\bfindings\"r\n" +
 	"\x0fIndexNameChange\x12\x1b\n" +
 	"\tname_hash\x18\x01 \x01(\x06R\bnameHash\x12!\n" +
 	"\fchange_count\x18\x02 \x01(\x04R\vchangeCount\x12\x1f\n" +
@@ -1414,7 +1621,7 @@ const file_qgraph_wire_v1_index_proto_rawDesc = "" +
 	"\vIndexCursor\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x1b\n" +
 	"\tend_range\x18\x02 \x01(\rR\bendRange\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\tR\x05start\"\x85\x03\n" +
+	"\x05start\x18\x03 \x01(\tR\x05start\"\xbe\x03\n" +
 	"\fIndexRequest\x127\n" +
 	"\x06create\x18\x01 \x01(\v2\x1f.qgraph.wire.v1.IndexDefinitionR\x06create\x12\x17\n" +
 	"\x04drop\x18\x02 \x01(\tH\x00R\x04drop\x88\x01\x01\x12&\n" +
@@ -1422,18 +1629,20 @@ const file_qgraph_wire_v1_index_proto_rawDesc = "" +
 	"\rresume_expiry\x18\a \x01(\tH\x02R\fresumeExpiry\x88\x01\x01\x127\n" +
 	"\x15expected_change_count\x18\x03 \x01(\x04H\x03R\x13expectedChangeCount\x88\x01\x01\x12\x1a\n" +
 	"\breplaces\x18\x04 \x01(\bR\breplaces\x126\n" +
-	"\x17requires_undropped_name\x18\x05 \x01(\bR\x15requiresUndroppedNameB\a\n" +
+	"\x17requires_undropped_name\x18\x05 \x01(\bR\x15requiresUndroppedName\x127\n" +
+	"\aschemas\x18\x14 \x01(\v2\x1d.qgraph.wire.v1.SchemaRequestR\aschemasB\a\n" +
 	"\x05_dropB\x0f\n" +
 	"\r_pause_expiryB\x10\n" +
 	"\x0e_resume_expiryB\x18\n" +
-	"\x16_expected_change_count\"\xbd\x01\n" +
+	"\x16_expected_change_count\"\xf7\x01\n" +
 	"\rIndexResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
 	"\aindexes\x18\x02 \x03(\v2\x1b.qgraph.wire.v1.IndexStatusR\aindexes\x12!\n" +
 	"\fchange_count\x18\x03 \x01(\x04R\vchangeCount\x12\x1f\n" +
 	"\vis_outdated\x18\x04 \x01(\bR\n" +
 	"isOutdated\x12!\n" +
-	"\fis_redundant\x18\x05 \x01(\bR\visRedundant\"\xb7\x03\n" +
+	"\fis_redundant\x18\x05 \x01(\bR\visRedundant\x128\n" +
+	"\aschemas\x18\x14 \x01(\v2\x1e.qgraph.wire.v1.SchemaResponseR\aschemas\"\xb7\x03\n" +
 	"\vIndexStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\n" +
@@ -1470,7 +1679,7 @@ func file_qgraph_wire_v1_index_proto_rawDescGZIP() []byte {
 }
 
 var file_qgraph_wire_v1_index_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_qgraph_wire_v1_index_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_qgraph_wire_v1_index_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_qgraph_wire_v1_index_proto_goTypes = []any{
 	(IndexState)(0),         // 0: qgraph.wire.v1.IndexState
 	(*IndexDefinition)(nil), // 1: qgraph.wire.v1.IndexDefinition
@@ -1483,37 +1692,51 @@ var file_qgraph_wire_v1_index_proto_goTypes = []any{
 	(*ContentDelta)(nil),    // 8: qgraph.wire.v1.ContentDelta
 	(*UniqueViolation)(nil), // 9: qgraph.wire.v1.UniqueViolation
 	(*IndexRegistry)(nil),   // 10: qgraph.wire.v1.IndexRegistry
-	(*IndexNameChange)(nil), // 11: qgraph.wire.v1.IndexNameChange
-	(*IndexRecord)(nil),     // 12: qgraph.wire.v1.IndexRecord
-	(*IndexCursor)(nil),     // 13: qgraph.wire.v1.IndexCursor
-	(*IndexRequest)(nil),    // 14: qgraph.wire.v1.IndexRequest
-	(*IndexResponse)(nil),   // 15: qgraph.wire.v1.IndexResponse
-	(*IndexStatus)(nil),     // 16: qgraph.wire.v1.IndexStatus
+	(*SchemaRegistry)(nil),  // 11: qgraph.wire.v1.SchemaRegistry
+	(*SchemaRecord)(nil),    // 12: qgraph.wire.v1.SchemaRecord
+	(*IndexNameChange)(nil), // 13: qgraph.wire.v1.IndexNameChange
+	(*IndexRecord)(nil),     // 14: qgraph.wire.v1.IndexRecord
+	(*IndexCursor)(nil),     // 15: qgraph.wire.v1.IndexCursor
+	(*IndexRequest)(nil),    // 16: qgraph.wire.v1.IndexRequest
+	(*IndexResponse)(nil),   // 17: qgraph.wire.v1.IndexResponse
+	(*IndexStatus)(nil),     // 18: qgraph.wire.v1.IndexStatus
+	(*Schema)(nil),          // 19: qgraph.wire.v1.Schema
+	(*SchemaFindings)(nil),  // 20: qgraph.wire.v1.SchemaFindings
+	(*SchemaRequest)(nil),   // 21: qgraph.wire.v1.SchemaRequest
+	(*SchemaResponse)(nil),  // 22: qgraph.wire.v1.SchemaResponse
 }
 var file_qgraph_wire_v1_index_proto_depIdxs = []int32{
 	3,  // 0: qgraph.wire.v1.IndexCatalog.indexes:type_name -> qgraph.wire.v1.CatalogIndex
-	1,  // 1: qgraph.wire.v1.CatalogIndex.definition:type_name -> qgraph.wire.v1.IndexDefinition
-	0,  // 2: qgraph.wire.v1.CatalogIndex.state:type_name -> qgraph.wire.v1.IndexState
-	2,  // 3: qgraph.wire.v1.CatalogRequest.catalog:type_name -> qgraph.wire.v1.IndexCatalog
-	2,  // 4: qgraph.wire.v1.CatalogMismatch.catalog:type_name -> qgraph.wire.v1.IndexCatalog
-	8,  // 5: qgraph.wire.v1.WriteIndexing.previous:type_name -> qgraph.wire.v1.ContentDelta
-	8,  // 6: qgraph.wire.v1.WriteIndexing.overwritten:type_name -> qgraph.wire.v1.ContentDelta
-	2,  // 7: qgraph.wire.v1.IndexRegistry.catalog:type_name -> qgraph.wire.v1.IndexCatalog
-	12, // 8: qgraph.wire.v1.IndexRegistry.records:type_name -> qgraph.wire.v1.IndexRecord
-	11, // 9: qgraph.wire.v1.IndexRegistry.name_changes:type_name -> qgraph.wire.v1.IndexNameChange
-	1,  // 10: qgraph.wire.v1.IndexRecord.definition:type_name -> qgraph.wire.v1.IndexDefinition
-	13, // 11: qgraph.wire.v1.IndexRecord.cursors:type_name -> qgraph.wire.v1.IndexCursor
-	9,  // 12: qgraph.wire.v1.IndexRecord.violation:type_name -> qgraph.wire.v1.UniqueViolation
-	1,  // 13: qgraph.wire.v1.IndexRequest.create:type_name -> qgraph.wire.v1.IndexDefinition
-	16, // 14: qgraph.wire.v1.IndexResponse.indexes:type_name -> qgraph.wire.v1.IndexStatus
-	1,  // 15: qgraph.wire.v1.IndexStatus.definition:type_name -> qgraph.wire.v1.IndexDefinition
-	0,  // 16: qgraph.wire.v1.IndexStatus.state:type_name -> qgraph.wire.v1.IndexState
-	9,  // 17: qgraph.wire.v1.IndexStatus.violation:type_name -> qgraph.wire.v1.UniqueViolation
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	19, // 1: qgraph.wire.v1.IndexCatalog.schemas:type_name -> qgraph.wire.v1.Schema
+	1,  // 2: qgraph.wire.v1.CatalogIndex.definition:type_name -> qgraph.wire.v1.IndexDefinition
+	0,  // 3: qgraph.wire.v1.CatalogIndex.state:type_name -> qgraph.wire.v1.IndexState
+	2,  // 4: qgraph.wire.v1.CatalogRequest.catalog:type_name -> qgraph.wire.v1.IndexCatalog
+	2,  // 5: qgraph.wire.v1.CatalogMismatch.catalog:type_name -> qgraph.wire.v1.IndexCatalog
+	8,  // 6: qgraph.wire.v1.WriteIndexing.previous:type_name -> qgraph.wire.v1.ContentDelta
+	8,  // 7: qgraph.wire.v1.WriteIndexing.overwritten:type_name -> qgraph.wire.v1.ContentDelta
+	2,  // 8: qgraph.wire.v1.IndexRegistry.catalog:type_name -> qgraph.wire.v1.IndexCatalog
+	14, // 9: qgraph.wire.v1.IndexRegistry.records:type_name -> qgraph.wire.v1.IndexRecord
+	13, // 10: qgraph.wire.v1.IndexRegistry.name_changes:type_name -> qgraph.wire.v1.IndexNameChange
+	11, // 11: qgraph.wire.v1.IndexRegistry.schemas:type_name -> qgraph.wire.v1.SchemaRegistry
+	12, // 12: qgraph.wire.v1.SchemaRegistry.records:type_name -> qgraph.wire.v1.SchemaRecord
+	19, // 13: qgraph.wire.v1.SchemaRecord.schema:type_name -> qgraph.wire.v1.Schema
+	15, // 14: qgraph.wire.v1.SchemaRecord.cursors:type_name -> qgraph.wire.v1.IndexCursor
+	20, // 15: qgraph.wire.v1.SchemaRecord.findings:type_name -> qgraph.wire.v1.SchemaFindings
+	1,  // 16: qgraph.wire.v1.IndexRecord.definition:type_name -> qgraph.wire.v1.IndexDefinition
+	15, // 17: qgraph.wire.v1.IndexRecord.cursors:type_name -> qgraph.wire.v1.IndexCursor
+	9,  // 18: qgraph.wire.v1.IndexRecord.violation:type_name -> qgraph.wire.v1.UniqueViolation
+	1,  // 19: qgraph.wire.v1.IndexRequest.create:type_name -> qgraph.wire.v1.IndexDefinition
+	21, // 20: qgraph.wire.v1.IndexRequest.schemas:type_name -> qgraph.wire.v1.SchemaRequest
+	18, // 21: qgraph.wire.v1.IndexResponse.indexes:type_name -> qgraph.wire.v1.IndexStatus
+	22, // 22: qgraph.wire.v1.IndexResponse.schemas:type_name -> qgraph.wire.v1.SchemaResponse
+	1,  // 23: qgraph.wire.v1.IndexStatus.definition:type_name -> qgraph.wire.v1.IndexDefinition
+	0,  // 24: qgraph.wire.v1.IndexStatus.state:type_name -> qgraph.wire.v1.IndexState
+	9,  // 25: qgraph.wire.v1.IndexStatus.violation:type_name -> qgraph.wire.v1.UniqueViolation
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_index_proto_init() }
@@ -1521,15 +1744,16 @@ func file_qgraph_wire_v1_index_proto_init() {
 	if File_qgraph_wire_v1_index_proto != nil {
 		return
 	}
+	file_qgraph_wire_v1_schema_proto_init()
 	file_qgraph_wire_v1_index_proto_msgTypes[0].OneofWrappers = []any{}
-	file_qgraph_wire_v1_index_proto_msgTypes[13].OneofWrappers = []any{}
+	file_qgraph_wire_v1_index_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qgraph_wire_v1_index_proto_rawDesc), len(file_qgraph_wire_v1_index_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -861,6 +861,7 @@ type BackupSummary struct {
 	StateId            uint64                 `protobuf:"fixed64,42,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`                                           // with as_of_cursor: equal in all backups of that state, whose objects may differ in order
 	AsOfCursor         string                 `protobuf:"bytes,43,opt,name=as_of_cursor,json=asOfCursor,proto3" json:"as_of_cursor,omitempty"`                                  // if it was replayed from an archive: the cursor that selects its state again
 	Indexes            []*CatalogIndex        `protobuf:"bytes,50,rep,name=indexes,proto3" json:"indexes,omitempty"`                                                            // a restore builds their entries again
+	Schemas            []*Schema              `protobuf:"bytes,60,rep,name=schemas,proto3" json:"schemas,omitempty"`                                                            // a restore enforces them once it has written the objects
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -951,6 +952,13 @@ func (x *BackupSummary) GetIndexes() []*CatalogIndex {
 	return nil
 }
 
+func (x *BackupSummary) GetSchemas() []*Schema {
+	if x != nil {
+		return x.Schemas
+	}
+	return nil
+}
+
 // RedoLog has the new states of distinct objects. One without a placement keeps its group.
 type RedoLog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1016,7 +1024,7 @@ var File_qgraph_wire_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1dqgraph/wire/v1/snapshot.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/function.proto\x1a\x1aqgraph/wire/v1/index.proto\x1a qgraph/wire/v1/transaction.proto\"\xba\x02\n" +
+	"\x1dqgraph/wire/v1/snapshot.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/function.proto\x1a\x1aqgraph/wire/v1/index.proto\x1a\x1bqgraph/wire/v1/schema.proto\x1a qgraph/wire/v1/transaction.proto\"\xba\x02\n" +
 	"\x0fSnapshotRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x06R\bsnapshot\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\tR\x05start\x12\x10\n" +
@@ -1082,7 +1090,7 @@ const file_qgraph_wire_v1_snapshot_proto_rawDesc = "" +
 	"\fforwarded_to\x18\x05 \x01(\rR\vforwardedTo\";\n" +
 	"\x0fSnapshotCounter\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x12R\x05value\"\xb9\x02\n" +
+	"\x05value\x18\x02 \x01(\x12R\x05value\"\xeb\x02\n" +
 	"\rBackupSummary\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x06R\bsnapshot\x12\x1d\n" +
 	"\n" +
@@ -1094,7 +1102,8 @@ const file_qgraph_wire_v1_snapshot_proto_rawDesc = "" +
 	"\bstate_id\x18* \x01(\x06R\astateId\x12 \n" +
 	"\fas_of_cursor\x18+ \x01(\tR\n" +
 	"asOfCursor\x126\n" +
-	"\aindexes\x182 \x03(\v2\x1c.qgraph.wire.v1.CatalogIndexR\aindexesJ\x04\b)\x10*\"\xa9\x01\n" +
+	"\aindexes\x182 \x03(\v2\x1c.qgraph.wire.v1.CatalogIndexR\aindexes\x120\n" +
+	"\aschemas\x18< \x03(\v2\x16.qgraph.wire.v1.SchemaR\aschemasJ\x04\b)\x10*\"\xa9\x01\n" +
 	"\aRedoLog\x12!\n" +
 	"\fdeleted_keys\x18\x01 \x03(\tR\vdeletedKeys\x12C\n" +
 	"\rwhole_objects\x18\x02 \x03(\v2\x1e.qgraph.wire.v1.SnapshotObjectR\fwholeObjects\x126\n" +
@@ -1147,6 +1156,7 @@ var file_qgraph_wire_v1_snapshot_proto_goTypes = []any{
 	(*FunctionDeployment)(nil),       // 13: qgraph.wire.v1.FunctionDeployment
 	(*Placement)(nil),                // 14: qgraph.wire.v1.Placement
 	(*CatalogIndex)(nil),             // 15: qgraph.wire.v1.CatalogIndex
+	(*Schema)(nil),                   // 16: qgraph.wire.v1.Schema
 }
 var file_qgraph_wire_v1_snapshot_proto_depIdxs = []int32{
 	0,  // 0: qgraph.wire.v1.SnapshotRequest.step:type_name -> qgraph.wire.v1.SnapshotStep
@@ -1161,13 +1171,14 @@ var file_qgraph_wire_v1_snapshot_proto_depIdxs = []int32{
 	10, // 9: qgraph.wire.v1.SnapshotObject.counters:type_name -> qgraph.wire.v1.SnapshotCounter
 	14, // 10: qgraph.wire.v1.SnapshotObject.placement:type_name -> qgraph.wire.v1.Placement
 	15, // 11: qgraph.wire.v1.BackupSummary.indexes:type_name -> qgraph.wire.v1.CatalogIndex
-	9,  // 12: qgraph.wire.v1.RedoLog.whole_objects:type_name -> qgraph.wire.v1.SnapshotObject
-	9,  // 13: qgraph.wire.v1.RedoLog.bodies:type_name -> qgraph.wire.v1.SnapshotObject
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	16, // 12: qgraph.wire.v1.BackupSummary.schemas:type_name -> qgraph.wire.v1.Schema
+	9,  // 13: qgraph.wire.v1.RedoLog.whole_objects:type_name -> qgraph.wire.v1.SnapshotObject
+	9,  // 14: qgraph.wire.v1.RedoLog.bodies:type_name -> qgraph.wire.v1.SnapshotObject
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_snapshot_proto_init() }
@@ -1177,6 +1188,7 @@ func file_qgraph_wire_v1_snapshot_proto_init() {
 	}
 	file_qgraph_wire_v1_function_proto_init()
 	file_qgraph_wire_v1_index_proto_init()
+	file_qgraph_wire_v1_schema_proto_init()
 	file_qgraph_wire_v1_transaction_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -65,6 +65,8 @@ func (p *Principal) CheckRequest(request *wire.Request) *wire.Failure {
 	case *wire.Request_Indexes: // the list has only the indexes with readable prefixes
 		if _, isChange := operation.Indexes.GetChangedName(); isChange {
 			return p.deny("create, change or drop indexes: that needs the admin right")
+		} else if operation.Indexes.GetSchemas().IsChange() {
+			return p.deny("set or drop schemas: that needs the admin right")
 		}
 		return nil
 	case *wire.Request_Query:

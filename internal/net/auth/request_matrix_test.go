@@ -74,7 +74,10 @@ func TestEveryOperationAgainstEveryRight(t *testing.T) {
 }
 
 func TestEveryChangeOfAnIndexNeedsAdminRight(t *testing.T) {
-	for _, change := range []*wire.IndexRequest{{Create: new(wire.IndexDefinition)}, {Drop: new("")}, {PauseExpiry: new("")}, {ResumeExpiry: new("")}} {
+	for _, change := range []*wire.IndexRequest{
+		{Create: new(wire.IndexDefinition)}, {Drop: new("")}, {PauseExpiry: new("")}, {ResumeExpiry: new("")},
+		{Schemas: &wire.SchemaRequest{Set: new(wire.Schema)}}, {Schemas: &wire.SchemaRequest{Drop: new("")}},
+	} {
 		checkAllowedRights(t, &wire.Request{Operation: &wire.Request_Indexes{Indexes: change}}, "")
 	}
 }

@@ -3,6 +3,7 @@ package frontend
 import (
 	"regexp"
 	"strconv"
+	"strings"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
@@ -15,6 +16,10 @@ func hideUnreadableKeys(failure *wire.Failure, request *wire.CallRequest, canRea
 	// hideUnreadableObject has checked a bound's key, and a reused idempotency key is the caller's own.
 	if code := failure.Code; request.Caller.GetIsRestricted() || code == wire.Code_CODE_BOUND || code == wire.Code_CODE_IDEMPOTENCY_KEY_REUSED {
 		return failure
+	}
+	if key, err := strconv.Unquote(quotedTextPattern.FindString(failure.Message)); err == nil && canRead(key) &&
+		strings.HasPrefix(failure.Message, wire.FormatViolationStart(key)) {
+		return failure // it describes only the value of that key
 	}
 	isVisible := func(key string) bool { return key == request.Key || canRead(key) }
 	failure = failure.CloneVT()

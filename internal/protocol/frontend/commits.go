@@ -27,6 +27,7 @@ type commitService struct {
 	catalogs    *catalogCache
 	locks       *lockService
 	placer      *affinity.Placer
+	schemas     schemaChecker
 	interest    *subscription.Queue // of the sessionTable
 
 	// replicaMarks[server] == markNumber if server is a replica of a shard that the commit touches.

@@ -104,6 +104,11 @@ func New(
 	return h
 }
 
+// SetAsyncRunner must be called before a schema is in force. runAsync is that of node.Environment.
+func (h *Frontend) SetAsyncRunner(runAsync func(work func() error, done func())) {
+	h.commits.schemas = schemaChecker{process: h.process, runAsync: runAsync}
+}
+
 // Identity describes the client of a session.
 type Identity struct {
 	Principal, Address string

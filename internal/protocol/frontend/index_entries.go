@@ -16,10 +16,14 @@ type indexedCommit struct {
 	repeatable *wire.Commit
 }
 
-var outdatedCatalog = &wire.Failure{Code: wire.Code_CODE_RETRY, HasWrongEntries: true, Message: "an index is being created or dropped"}
+var outdatedCatalog = &wire.Failure{Code: wire.Code_CODE_RETRY, HasWrongEntries: true, Message: "an index or a schema is being changed"}
 
 // indexAndCommit adds the index entries that commit changes (H10), and starts it.
 func (cs *commitService) indexAndCommit(op *operation, commit *wire.Commit, plan relocation.Result) {
+	if cs.hasOutdatedSchemas(op) {
+		cs.refuseCommit(op, commit, outdatedCatalog)
+		return
+	}
 	indexed := indexedCommit{entries: cs.planEntries(op, commit)}
 	// A second run would lack the hints, without which a move or a batch is not safe.
 	if len(commit.Parts) == 1 && len(plan.MoveReads) == 0 && !commit.IsBatch {
@@ -110,7 +114,7 @@ func (cs *commitService) handleIndexRefusal(op *operation, failure *wire.Failure
 		})
 	case failure.UniqueViolation != nil:
 		cs.reportViolation(op, pending.plan, entries, failure)
-	case failure.HasWrongEntries && commit != nil:
+	case failure.HasWrongEntries && commit != nil && !cs.hasOutdatedSchemas(op):
 		entries = cs.planEntries(op, commit)
 		if entries != nil {
 			entries.AddBodies(failure.Items)

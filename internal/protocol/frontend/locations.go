@@ -20,9 +20,8 @@ const (
 	moveLockVotes = 4
 )
 
-// commit locates the objects of a commit, measures it and starts it. Most commits need neither of the first two.
-func (cs *commitService) commit(op *operation, commit *wire.Commit) {
-	op.knownCatalogVersion = commit.CatalogVersion
+// planCommit locates the objects of a commit, measures it and starts it. Most commits need neither of the first two.
+func (cs *commitService) planCommit(op *operation, commit *wire.Commit) {
 	if commit.ContendedKey != "" {
 		op.contention = findCallContention(commit)
 		cs.placer.AttachMoves(commit)

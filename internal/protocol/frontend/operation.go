@@ -51,6 +51,8 @@ type requestState struct {
 	moveLocks *moveLocks
 	// knownCatalogVersion is that of the wire.IndexedPrefixes with which the client has built its commit.
 	knownCatalogVersion uint64
+	// schemasVersion is that of the schemas which the commit has passed.
+	schemasVersion uint64
 
 	// group is that of a read, or of the one validation that a request may need. A commit uses only its response.
 	group      callGroup

@@ -105,6 +105,7 @@ func New(config Config, env Environment) (*Node, error) {
 		WatchBytes: limits.WatchBytes, LiveQueryBytes: limits.LiveQueryBytes, LiveSpareEntries: limits.LiveSpareEntries,
 		LiveStarvationTimeout: limits.LiveStarvationTimeout, MovesPerSecond: limits.MovesPerSecond,
 	})
+	n.frontend.SetAsyncRunner(n.env.RunAsync)
 	n.startFeed()
 	n.layoutDigest = computeLayoutDigest(config.Layout)
 	return n, n.loadCheckpoint()

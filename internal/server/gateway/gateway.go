@@ -88,7 +88,8 @@ func (g *Gateway) register(mux *http.ServeMux) {
 		mux.Handle("POST /v1/"+strings.ToLower(method), rewriteToProcedure(path+method, handler))
 	}
 	g.registerChanges(mux, options)
-	reflector := grpcreflect.NewStaticReflector(qgraphv1.GraphServiceName, qgraphv1.ChangeServiceName)
+	g.registerSchemas(mux, options)
+	reflector := grpcreflect.NewStaticReflector(qgraphv1.GraphServiceName, qgraphv1.ChangeServiceName, qgraphv1.SchemaServiceName)
 	for _, newHandler := range []func(*grpcreflect.Reflector, ...connect.HandlerOption) (string, http.Handler){grpcreflect.NewHandlerV1, grpcreflect.NewHandlerV1Alpha} {
 		path, handler := newHandler(reflector, options...)
 		mux.Handle(path, g.requireCredential(handler))

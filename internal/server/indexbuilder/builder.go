@@ -1,4 +1,4 @@
-// Package indexbuilder publishes the catalog of indexes (H9), builds new indexes, and deletes the entries of dropped
+// Package indexbuilder publishes the catalog of indexes (H9), builds new indexes, checks objects against new schemas, and deletes the entries of dropped
 // ones (H10) and expired objects. All its state is in the index.Registry, and all its steps are ordinary transactions, so any
 // number of builders may run at once and stop at any point. One is enough.
 package indexbuilder
@@ -45,7 +45,7 @@ type Builder struct {
 // WaitForWork returns nil once Step has something to do.
 func (b Builder) WaitForWork(ctx context.Context) error {
 	_, err := updateRegistry(ctx, b.Engine, func(tx *txn.Tx, registry index.Registry) error {
-		if !registry.IsInstalled() || len(listActiveRecords(registry)) > 0 || registry.PublishCatalog(b.ShardCount) {
+		if !registry.IsInstalled() || len(listActiveRecords(registry))+len(registry.ListCheckedSchemas()) > 0 || registry.PublishCatalog(b.ShardCount) {
 			return nil
 		}
 		return tx.Wait()
@@ -73,7 +73,13 @@ func (b Builder) Step(ctx context.Context) (hadWork bool, err error) {
 			err = fmt.Errorf("index %q: %w", record.Definition.Name, roundErr)
 		}
 	}
-	return len(records) > 0, err
+	checked := registry.ListCheckedSchemas()
+	if len(checked) > 0 { // one at a time, so that a step stays short
+		if roundErr := b.runSchemaRound(ctx, checked[0]); roundErr != nil {
+			err = fmt.Errorf("schema of prefix %q: %w", checked[0].Schema.Prefix, roundErr)
+		}
+	}
+	return len(records)+len(checked) > 0, err
 }
 
 func (b Builder) editRegistry(ctx context.Context, edit func(index.Registry)) (index.Registry, error) {

@@ -36,6 +36,10 @@ func updateRegistry(ctx context.Context, engine *txn.Engine, edit func(*txn.Tx, 
 func HandleRequest(
 	ctx context.Context, engine *txn.Engine, shardCount uint32, clusterVersion wire.ClusterVersion, request *wire.IndexRequest,
 ) (*wire.IndexResponse, error) {
+	if request.Schemas != nil {
+		schemas, err := handleSchemaRequest(ctx, engine, shardCount, clusterVersion, request.Schemas)
+		return &wire.IndexResponse{Schemas: schemas}, err
+	}
 	request = request.CloneVT()
 	failure := index.SetShardCount(request.Create, shardCount)
 	if failure != nil {

@@ -68,6 +68,9 @@ func (c *codec) encodeValue(value int) []byte {
 	}
 	suffix := fmt.Appendf(nil, `","rank":%d,"slot":%s,"tags":%s}`,
 		fields.rank, cmp.Or(strings.TrimLeft(strconv.Itoa(fields.slot), "0"), "null"), encodeTags(value))
+	if fields.isInvalid {
+		suffix = append(suffix[:len(suffix)-1], `,"invalid":1}`...)
+	}
 	return slices.Concat([]byte(jsonPrefix), c.buildText(value, c.valueSizes[value]-len(jsonPrefix)-len(suffix)), suffix)
 }
 

@@ -37,7 +37,10 @@ func encodeTags(value int) string {
 }
 
 // indexedFields are the members of a JSON value that indexes use. A slot of 0 is null.
-type indexedFields struct{ rank, slot int }
+type indexedFields struct {
+	rank, slot int
+	isInvalid  bool // for StrictSchema
+}
 
 // indexProfile is the use of indexes in one run.
 type indexProfile struct {
@@ -123,5 +126,6 @@ func (r *run) setIndexedFields(key model.Key, body *model.Body) {
 	} else if !r.isSetUp && r.random.drawBool(p.SlotChangeProbability) {
 		fields.slot = r.random.IntN(2 + len(r.load.codec.names))
 	}
+	fields.isInvalid = r.load.config.UsesSchemas && !r.isSetUp && r.random.drawBool(invalidValueProbability)
 	r.load.codec.fields[body.Value] = fields
 }

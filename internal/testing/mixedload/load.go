@@ -60,6 +60,8 @@ type Config struct {
 	UsesOnlyBodies bool
 	// UsesIndexes makes the values JSON, for the indexes of Load.ListIndexes.
 	UsesIndexes bool
+	// UsesSchemas needs UsesIndexes. It makes some values violate StrictSchema.
+	UsesSchemas bool
 	UsesQueries bool
 	// GetTime is the clock of the history.
 	GetTime func() time.Duration
@@ -69,6 +71,9 @@ type Config struct {
 
 // Load is the state that the workers of one run share.
 type Load struct {
+	// IsStrictSchemaEnforced is model.Schema.IsEnforced. With Config.UsesSchemas, it must be set before Check.
+	IsStrictSchemaEnforced func(model.LockPoint) bool
+
 	config  Config
 	profile profile
 	indexes *indexProfile // nil without Config.UsesIndexes
@@ -107,7 +112,7 @@ func (l *Load) Check(lockPoints map[wire.AttemptID]model.LockPoint) error {
 	if l.codec.err != nil {
 		return l.codec.err
 	}
-	history := &model.History{KeyCount: len(l.codec.names), Watches: l.watches, Uniqueness: l.describeUniqueness(), Feeds: l.feeds}
+	history := &model.History{KeyCount: len(l.codec.names), Watches: l.watches, Uniqueness: l.describeUniqueness(), Schema: l.describeSchema(), Feeds: l.feeds}
 	for _, r := range l.runs {
 		if err := r.checkOutcome(lockPoints); err != nil {
 			return fmt.Errorf("%w:\n  %v", err, &r.Transaction)

@@ -133,6 +133,7 @@ var validatedErrors = []struct {
 	{"not_found", txn.ErrNotFound, model.NotFound},
 	{"bound_violated", txn.ErrBound, model.BoundViolated},
 	{"unique_violated", txn.ErrUniqueViolation, model.UniqueViolated},
+	{"schema_violated", errSchemaViolation, model.SchemaViolated},
 }
 
 func (w *Worker) runRequest(q request) error {
@@ -187,7 +188,7 @@ func (w *Worker) recordResult(r *run, err error) error {
 		return err
 	}
 	for _, validated := range validatedErrors {
-		if errors.Is(err, validated.err) {
+		if errors.Is(identifySchemaViolation(err), validated.err) {
 			r.Refusal = validated.refusal
 			r.recordValidation(false)
 			w.load.countEvent(validated.name)

@@ -70,6 +70,9 @@ func replayTransaction(t *Transaction, before state) (replay, error) {
 	if before.uniqueness.addsDuplicate(before.objects, e.objects) && (t.LockPoint == nil || !before.uniqueness.IsTransient) {
 		e.refuse(UniqueViolated)
 	}
+	if before.schema.mayRefuse(t, before.objects, e.objects) {
+		e.refuse(SchemaViolated)
+	}
 	if t.Refusal != "" && !slices.Contains(e.refusals, t.Refusal) || t.LockPoint != nil && len(e.refusals) > 0 {
 		return replay{}, fmt.Errorf("the refusal is %q, expected one of %q", t.Refusal, e.refusals)
 	}
@@ -94,7 +97,7 @@ func replayCommits(history *History) (*serialOrder, error) {
 	slices.SortStableFunc(committed, func(a, b *Transaction) int {
 		return cmp.Or(cmp.Compare(a.LockPoint.Rank, b.LockPoint.Rank), a.LockPoint.MemberIndex-b.LockPoint.MemberIndex)
 	})
-	order := &serialOrder{states: []state{{objects: make([]Object, history.KeyCount), uniqueness: history.Uniqueness}}}
+	order := &serialOrder{states: []state{{objects: make([]Object, history.KeyCount), uniqueness: history.Uniqueness, schema: history.Schema}}}
 	for i, t := range committed {
 		if at := t.LockPoint.Time; at < t.StartTime || at > t.EndTime || i > 0 && at < committed[i-1].LockPoint.Time {
 			return nil, fmt.Errorf("a lock point contradicts real time:\n  %v", t)

@@ -10,6 +10,7 @@ const (
 	NotFound       Refusal = "not found"
 	BoundViolated  Refusal = "bound violated"
 	UniqueViolated Refusal = "unique index violated"
+	SchemaViolated Refusal = "schema violated"
 )
 
 // effects is the part of an execution that the rollback of a nested transaction undoes.

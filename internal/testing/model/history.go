@@ -16,6 +16,7 @@ type History struct {
 	Watches      []*Watch
 	LiveQueries  []*LiveQuery
 	Uniqueness   *Uniqueness // nil without a unique index
+	Schema       *Schema     // or nil
 	Feeds        []*Feed
 }
 

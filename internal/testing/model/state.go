@@ -94,6 +94,7 @@ type state struct {
 	objects         []Object // by Key
 	idempotencyKeys []int
 	uniqueness      *Uniqueness
+	schema          *Schema
 }
 
 // The kinds of item of one object. Transactions conflict only on the same item.

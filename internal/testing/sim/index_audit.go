@@ -92,7 +92,7 @@ func (a *indexAudit) checkState(catalogs ...*index.Catalog) (checkedCount uint64
 			err = cmp.Or(err, fmt.Errorf("index %d has %d entries after its drop", id, len(a.entries[id])))
 		}
 	}
-	return uint64(len(checkedIDs)), err
+	return uint64(len(checkedIDs)), cmp.Or(err, a.checkValidSchemas())
 }
 
 // collectCommittedWrites omits aborted votes. An attempt that is sent twice can have one, from a run with an added

@@ -7,6 +7,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/testing/mixedload"
+	"github.com/dalmoor-freight/qgraph/internal/testing/model"
 )
 
 // mixedWorkload runs the generator of package mixedload.
@@ -21,6 +22,7 @@ func newMixedWorkload(s *simulation) workload {
 	config.GetTime, config.Counters = s.getTime, s.counters
 	config.MovesObjects = config.LinksObjects || config.Seed%2 == 0
 	config.UsesIndexes = config.UsesIndexes || config.Seed%7 < 2
+	config.UsesSchemas = config.UsesSchemas || config.Seed%7 < 2 && config.Seed%3 == 0
 	config.UsesSimilarValues = config.UsesSimilarValues || config.Seed%11 < 6
 	config.UsesQueries = true
 	config.CallProbability = []float64{0, 0, 0, 0.3, 0.8}[config.Seed%5]
@@ -36,6 +38,9 @@ func newMixedWorkload(s *simulation) workload {
 			s.indexes.runToCompletion("building a permanent index", &wire.IndexRequest{Create: definition})
 		}
 		s.indexes.start(transient)
+	}
+	if config.UsesSchemas {
+		s.indexes.startSchemaChanges()
 	}
 	return &mixedWorkload{generated, s}
 }
@@ -63,6 +68,7 @@ func (w *mixedWorkload) checkHistory(finalLogs []*shardAudit) {
 	}
 	lockPoints := w.simulation.lockPoints.findLockPoints(finalLogs)
 	w.simulation.times.addCommitTimes(lockPoints)
+	w.IsStrictSchemaEnforced = func(point model.LockPoint) bool { return isStrictSchemaEnforced(finalLogs, point) }
 	if err := w.Check(lockPoints); err != nil {
 		w.simulation.failf("%w", err)
 	} else if w.simulation.indexes != nil {

@@ -4,13 +4,15 @@
 
 import type { GenEnum, GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
 import { enumDesc, fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
+import type { Schema, SchemaFindings, SchemaRequest, SchemaResponse } from "./schema_pb.js";
+import { file_qgraph_wire_v1_schema } from "./schema_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
 /**
  * Describes the file qgraph/wire/v1/index.proto.
  */
 export const file_qgraph_wire_v1_index: GenFile = /*@__PURE__*/
-  fileDesc("ChpxZ3JhcGgvd2lyZS92MS9pbmRleC5wcm90bxIOcWdyYXBoLndpcmUudjEi6wEKD0luZGV4RGVmaW5pdGlvbhIMCgRuYW1lGAEgASgJEg4KBnByZWZpeBgCIAEoCRIOCgZmaWVsZHMYAyADKAkSEgoKY29uZGl0aW9ucxgEIAMoCRIRCglpc191bmlxdWUYBSABKAgSFwoPcGFydGl0aW9uX2NvdW50GAYgASgNEiEKFGV4cGlyZV9hZnRlcl9zZWNvbmRzGAcgASgNSACIAQESGAoQZW5jb2RpbmdfdmVyc2lvbhgIIAEoDRIUCgxwYXJ0aXRpb25fYnkYCSABKAlCFwoVX2V4cGlyZV9hZnRlcl9zZWNvbmRzIk4KDEluZGV4Q2F0YWxvZxIPCgd2ZXJzaW9uGAEgASgEEi0KB2luZGV4ZXMYAiADKAsyHC5xZ3JhcGgud2lyZS52MS5DYXRhbG9nSW5kZXgiegoMQ2F0YWxvZ0luZGV4EgoKAmlkGAEgASgEEjMKCmRlZmluaXRpb24YAiABKAsyHy5xZ3JhcGgud2lyZS52MS5JbmRleERlZmluaXRpb24SKQoFc3RhdGUYAyABKA4yGi5xZ3JhcGgud2lyZS52MS5JbmRleFN0YXRlIlYKDkNhdGFsb2dSZXF1ZXN0Ei0KB2NhdGFsb2cYASABKAsyHC5xZ3JhcGgud2lyZS52MS5JbmRleENhdGFsb2cSFQoNa25vd25fdmVyc2lvbhgCIAEoBCJPCg9DYXRhbG9nTWlzbWF0Y2gSDQoFc2hhcmQYASABKA0SLQoHY2F0YWxvZxgCIAEoCzIcLnFncmFwaC53aXJlLnYxLkluZGV4Q2F0YWxvZyJaCg9JbmRleGVkUHJlZml4ZXMSFwoPY2F0YWxvZ192ZXJzaW9uGAEgASgEEhAKCHByZWZpeGVzGAIgAygJEhwKFGNvbnN0cmFpbmVkX3ByZWZpeGVzGAMgAygJIr0BCg1Xcml0ZUluZGV4aW5nEi4KCHByZXZpb3VzGAEgASgLMhwucWdyYXBoLndpcmUudjEuQ29udGVudERlbHRhEjEKC292ZXJ3cml0dGVuGAIgAygLMhwucWdyYXBoLndpcmUudjEuQ29udGVudERlbHRhEhkKEW9taXRzX292ZXJ3cml0dGVuGAMgASgIEhYKDmNoYW5nZXNfZGlnZXN0GAQgASgMEhYKDnJlbGVhc2luZ19rZXlzGAUgAygJIl0KDENvbnRlbnREZWx0YRIRCglpc19hYnNlbnQYASABKAgSFAoMcHJlZml4X2J5dGVzGAIgASgNEg4KBm1pZGRsZRgDIAEoDBIUCgxzdWZmaXhfYnl0ZXMYBCABKA0iQwoPVW5pcXVlVmlvbGF0aW9uEg0KBWluZGV4GAEgASgJEgsKA2tleRgCIAEoCRIUCgxleGlzdGluZ19rZXkYAyABKAkinwIKDUluZGV4UmVnaXN0cnkSLQoHY2F0YWxvZxgBIAEoCzIcLnFncmFwaC53aXJlLnYxLkluZGV4Q2F0YWxvZxIZChFpbnN0YWxsZWRfdmVyc2lvbhgCIAEoBBIPCgdsYXN0X2lkGAMgASgEEiwKB3JlY29yZHMYBCADKAsyGy5xZ3JhcGgud2lyZS52MS5JbmRleFJlY29yZBIUCgxjaGFuZ2VfY291bnQYBSABKAQSNQoMbmFtZV9jaGFuZ2VzGAYgAygLMh8ucWdyYXBoLndpcmUudjEuSW5kZXhOYW1lQ2hhbmdlEh0KFXVubGlzdGVkX2NoYW5nZV9jb3VudBgHIAEoBBIZChFoYXNfdW5saXN0ZWRfZHJvcBgIIAEoCCJPCg9JbmRleE5hbWVDaGFuZ2USEQoJbmFtZV9oYXNoGAEgASgGEhQKDGNoYW5nZV9jb3VudBgCIAEoBBITCgt3YXNfZHJvcHBlZBgDIAEoCCLjAgoLSW5kZXhSZWNvcmQSCgoCaWQYASABKAQSMwoKZGVmaW5pdGlvbhgCIAEoCzIfLnFncmFwaC53aXJlLnYxLkluZGV4RGVmaW5pdGlvbhISCgppc19kcm9wcGVkGAMgASgIEg0KBWVycm9yGAQgASgJEhcKD2NoYW5nZWRfdmVyc2lvbhgFIAEoBBIsCgdjdXJzb3JzGAYgAygLMhsucWdyYXBoLndpcmUudjEuSW5kZXhDdXJzb3ISFAoMb2JqZWN0X2NvdW50GAcgASgEEjIKCXZpb2xhdGlvbhgIIAEoCzIfLnFncmFwaC53aXJlLnYxLlVuaXF1ZVZpb2xhdGlvbhIYChBpc19leHBpcnlfcGF1c2VkGAkgASgIEhMKC3JlcGxhY2VkX2lkGAogASgEEhcKD2NsdXN0ZXJfdmVyc2lvbhgLIAEoDRIXCg9oYXNfdW5maXRfdmFsdWUYDCABKAgiPgoLSW5kZXhDdXJzb3ISDQoFcmFuZ2UYASABKA0SEQoJZW5kX3JhbmdlGAIgASgNEg0KBXN0YXJ0GAMgASgJIqYCCgxJbmRleFJlcXVlc3QSLwoGY3JlYXRlGAEgASgLMh8ucWdyYXBoLndpcmUudjEuSW5kZXhEZWZpbml0aW9uEhEKBGRyb3AYAiABKAlIAIgBARIZCgxwYXVzZV9leHBpcnkYBiABKAlIAYgBARIaCg1yZXN1bWVfZXhwaXJ5GAcgASgJSAKIAQESIgoVZXhwZWN0ZWRfY2hhbmdlX2NvdW50GAMgASgESAOIAQESEAoIcmVwbGFjZXMYBCABKAgSHwoXcmVxdWlyZXNfdW5kcm9wcGVkX25hbWUYBSABKAhCBwoFX2Ryb3BCDwoNX3BhdXNlX2V4cGlyeUIQCg5fcmVzdW1lX2V4cGlyeUIYChZfZXhwZWN0ZWRfY2hhbmdlX2NvdW50IooBCg1JbmRleFJlc3BvbnNlEgoKAmlkGAEgASgEEiwKB2luZGV4ZXMYAiADKAsyGy5xZ3JhcGgud2lyZS52MS5JbmRleFN0YXR1cxIUCgxjaGFuZ2VfY291bnQYAyABKAQSEwoLaXNfb3V0ZGF0ZWQYBCABKAgSFAoMaXNfcmVkdW5kYW50GAUgASgIIsACCgtJbmRleFN0YXR1cxIKCgJpZBgBIAEoBBIzCgpkZWZpbml0aW9uGAIgASgLMh8ucWdyYXBoLndpcmUudjEuSW5kZXhEZWZpbml0aW9uEikKBXN0YXRlGAMgASgOMhoucWdyYXBoLndpcmUudjEuSW5kZXhTdGF0ZRIQCghwcm9ncmVzcxgEIAEoARIUCgxvYmplY3RfY291bnQYBSABKAQSDQoFZXJyb3IYBiABKAkSMgoJdmlvbGF0aW9uGAcgASgLMh8ucWdyYXBoLndpcmUudjEuVW5pcXVlVmlvbGF0aW9uEhgKEGlzX2V4cGlyeV9wYXVzZWQYCCABKAgSDwoHd2FybmluZxgJIAEoCRIWCg5pc19yZXBsYWNlbWVudBgKIAEoCBIXCg9oYXNfdW5maXRfdmFsdWUYCyABKAgqjAEKCkluZGV4U3RhdGUSGwoXSU5ERVhfU1RBVEVfVU5TUEVDSUZJRUQQABIYChRJTkRFWF9TVEFURV9CVUlMRElORxABEhUKEUlOREVYX1NUQVRFX1JFQURZEAISGAoUSU5ERVhfU1RBVEVfRFJPUFBJTkcQAxIWChJJTkRFWF9TVEFURV9GQUlMRUQQBEI2WjRnaXRodWIuY29tL2RhbG1vb3ItZnJlaWdodC9xZ3JhcGgvaW50ZXJuYWwvYmFzZS93aXJlYgZwcm90bzM");
+  fileDesc("ChpxZ3JhcGgvd2lyZS92MS9pbmRleC5wcm90bxIOcWdyYXBoLndpcmUudjEi6wEKD0luZGV4RGVmaW5pdGlvbhIMCgRuYW1lGAEgASgJEg4KBnByZWZpeBgCIAEoCRIOCgZmaWVsZHMYAyADKAkSEgoKY29uZGl0aW9ucxgEIAMoCRIRCglpc191bmlxdWUYBSABKAgSFwoPcGFydGl0aW9uX2NvdW50GAYgASgNEiEKFGV4cGlyZV9hZnRlcl9zZWNvbmRzGAcgASgNSACIAQESGAoQZW5jb2RpbmdfdmVyc2lvbhgIIAEoDRIUCgxwYXJ0aXRpb25fYnkYCSABKAlCFwoVX2V4cGlyZV9hZnRlcl9zZWNvbmRzIpABCgxJbmRleENhdGFsb2cSDwoHdmVyc2lvbhgBIAEoBBItCgdpbmRleGVzGAIgAygLMhwucWdyYXBoLndpcmUudjEuQ2F0YWxvZ0luZGV4EicKB3NjaGVtYXMYFCADKAsyFi5xZ3JhcGgud2lyZS52MS5TY2hlbWESFwoPc2NoZW1hc192ZXJzaW9uGBUgASgEInoKDENhdGFsb2dJbmRleBIKCgJpZBgBIAEoBBIzCgpkZWZpbml0aW9uGAIgASgLMh8ucWdyYXBoLndpcmUudjEuSW5kZXhEZWZpbml0aW9uEikKBXN0YXRlGAMgASgOMhoucWdyYXBoLndpcmUudjEuSW5kZXhTdGF0ZSJWCg5DYXRhbG9nUmVxdWVzdBItCgdjYXRhbG9nGAEgASgLMhwucWdyYXBoLndpcmUudjEuSW5kZXhDYXRhbG9nEhUKDWtub3duX3ZlcnNpb24YAiABKAQiTwoPQ2F0YWxvZ01pc21hdGNoEg0KBXNoYXJkGAEgASgNEi0KB2NhdGFsb2cYAiABKAsyHC5xZ3JhcGgud2lyZS52MS5JbmRleENhdGFsb2ciWgoPSW5kZXhlZFByZWZpeGVzEhcKD2NhdGFsb2dfdmVyc2lvbhgBIAEoBBIQCghwcmVmaXhlcxgCIAMoCRIcChRjb25zdHJhaW5lZF9wcmVmaXhlcxgDIAMoCSK9AQoNV3JpdGVJbmRleGluZxIuCghwcmV2aW91cxgBIAEoCzIcLnFncmFwaC53aXJlLnYxLkNvbnRlbnREZWx0YRIxCgtvdmVyd3JpdHRlbhgCIAMoCzIcLnFncmFwaC53aXJlLnYxLkNvbnRlbnREZWx0YRIZChFvbWl0c19vdmVyd3JpdHRlbhgDIAEoCBIWCg5jaGFuZ2VzX2RpZ2VzdBgEIAEoDBIWCg5yZWxlYXNpbmdfa2V5cxgFIAMoCSJdCgxDb250ZW50RGVsdGESEQoJaXNfYWJzZW50GAEgASgIEhQKDHByZWZpeF9ieXRlcxgCIAEoDRIOCgZtaWRkbGUYAyABKAwSFAoMc3VmZml4X2J5dGVzGAQgASgNIkMKD1VuaXF1ZVZpb2xhdGlvbhINCgVpbmRleBgBIAEoCRILCgNrZXkYAiABKAkSFAoMZXhpc3Rpbmdfa2V5GAMgASgJItACCg1JbmRleFJlZ2lzdHJ5Ei0KB2NhdGFsb2cYASABKAsyHC5xZ3JhcGgud2lyZS52MS5JbmRleENhdGFsb2cSGQoRaW5zdGFsbGVkX3ZlcnNpb24YAiABKAQSDwoHbGFzdF9pZBgDIAEoBBIsCgdyZWNvcmRzGAQgAygLMhsucWdyYXBoLndpcmUudjEuSW5kZXhSZWNvcmQSFAoMY2hhbmdlX2NvdW50GAUgASgEEjUKDG5hbWVfY2hhbmdlcxgGIAMoCzIfLnFncmFwaC53aXJlLnYxLkluZGV4TmFtZUNoYW5nZRIdChV1bmxpc3RlZF9jaGFuZ2VfY291bnQYByABKAQSGQoRaGFzX3VubGlzdGVkX2Ryb3AYCCABKAgSLwoHc2NoZW1hcxgUIAEoCzIeLnFncmFwaC53aXJlLnYxLlNjaGVtYVJlZ2lzdHJ5IrMBCg5TY2hlbWFSZWdpc3RyeRItCgdyZWNvcmRzGAEgAygLMhwucWdyYXBoLndpcmUudjEuU2NoZW1hUmVjb3JkEhQKDGNoYW5nZV9jb3VudBgCIAEoBBIdChV1bmxpc3RlZF9jaGFuZ2VfY291bnQYAyABKAQSHgoWcHVibGlzaGVkX2NoYW5nZV9jb3VudBgEIAEoBBIdChVwcmV2aW91c19jaGFuZ2VfY291bnQYBSABKAQixQEKDFNjaGVtYVJlY29yZBImCgZzY2hlbWEYASABKAsyFi5xZ3JhcGgud2lyZS52MS5TY2hlbWESFAoMY2hhbmdlX2NvdW50GAIgASgEEhcKD2NhdGFsb2dfdmVyc2lvbhgDIAEoBBIsCgdjdXJzb3JzGAQgAygLMhsucWdyYXBoLndpcmUudjEuSW5kZXhDdXJzb3ISMAoIZmluZGluZ3MYBSABKAsyHi5xZ3JhcGgud2lyZS52MS5TY2hlbWFGaW5kaW5ncyJPCg9JbmRleE5hbWVDaGFuZ2USEQoJbmFtZV9oYXNoGAEgASgGEhQKDGNoYW5nZV9jb3VudBgCIAEoBBITCgt3YXNfZHJvcHBlZBgDIAEoCCLjAgoLSW5kZXhSZWNvcmQSCgoCaWQYASABKAQSMwoKZGVmaW5pdGlvbhgCIAEoCzIfLnFncmFwaC53aXJlLnYxLkluZGV4RGVmaW5pdGlvbhISCgppc19kcm9wcGVkGAMgASgIEg0KBWVycm9yGAQgASgJEhcKD2NoYW5nZWRfdmVyc2lvbhgFIAEoBBIsCgdjdXJzb3JzGAYgAygLMhsucWdyYXBoLndpcmUudjEuSW5kZXhDdXJzb3ISFAoMb2JqZWN0X2NvdW50GAcgASgEEjIKCXZpb2xhdGlvbhgIIAEoCzIfLnFncmFwaC53aXJlLnYxLlVuaXF1ZVZpb2xhdGlvbhIYChBpc19leHBpcnlfcGF1c2VkGAkgASgIEhMKC3JlcGxhY2VkX2lkGAogASgEEhcKD2NsdXN0ZXJfdmVyc2lvbhgLIAEoDRIXCg9oYXNfdW5maXRfdmFsdWUYDCABKAgiPgoLSW5kZXhDdXJzb3ISDQoFcmFuZ2UYASABKA0SEQoJZW5kX3JhbmdlGAIgASgNEg0KBXN0YXJ0GAMgASgJItYCCgxJbmRleFJlcXVlc3QSLwoGY3JlYXRlGAEgASgLMh8ucWdyYXBoLndpcmUudjEuSW5kZXhEZWZpbml0aW9uEhEKBGRyb3AYAiABKAlIAIgBARIZCgxwYXVzZV9leHBpcnkYBiABKAlIAYgBARIaCg1yZXN1bWVfZXhwaXJ5GAcgASgJSAKIAQESIgoVZXhwZWN0ZWRfY2hhbmdlX2NvdW50GAMgASgESAOIAQESEAoIcmVwbGFjZXMYBCABKAgSHwoXcmVxdWlyZXNfdW5kcm9wcGVkX25hbWUYBSABKAgSLgoHc2NoZW1hcxgUIAEoCzIdLnFncmFwaC53aXJlLnYxLlNjaGVtYVJlcXVlc3RCBwoFX2Ryb3BCDwoNX3BhdXNlX2V4cGlyeUIQCg5fcmVzdW1lX2V4cGlyeUIYChZfZXhwZWN0ZWRfY2hhbmdlX2NvdW50IrsBCg1JbmRleFJlc3BvbnNlEgoKAmlkGAEgASgEEiwKB2luZGV4ZXMYAiADKAsyGy5xZ3JhcGgud2lyZS52MS5JbmRleFN0YXR1cxIUCgxjaGFuZ2VfY291bnQYAyABKAQSEwoLaXNfb3V0ZGF0ZWQYBCABKAgSFAoMaXNfcmVkdW5kYW50GAUgASgIEi8KB3NjaGVtYXMYFCABKAsyHi5xZ3JhcGgud2lyZS52MS5TY2hlbWFSZXNwb25zZSLAAgoLSW5kZXhTdGF0dXMSCgoCaWQYASABKAQSMwoKZGVmaW5pdGlvbhgCIAEoCzIfLnFncmFwaC53aXJlLnYxLkluZGV4RGVmaW5pdGlvbhIpCgVzdGF0ZRgDIAEoDjIaLnFncmFwaC53aXJlLnYxLkluZGV4U3RhdGUSEAoIcHJvZ3Jlc3MYBCABKAESFAoMb2JqZWN0X2NvdW50GAUgASgEEg0KBWVycm9yGAYgASgJEjIKCXZpb2xhdGlvbhgHIAEoCzIfLnFncmFwaC53aXJlLnYxLlVuaXF1ZVZpb2xhdGlvbhIYChBpc19leHBpcnlfcGF1c2VkGAggASgIEg8KB3dhcm5pbmcYCSABKAkSFgoOaXNfcmVwbGFjZW1lbnQYCiABKAgSFwoPaGFzX3VuZml0X3ZhbHVlGAsgASgIKowBCgpJbmRleFN0YXRlEhsKF0lOREVYX1NUQVRFX1VOU1BFQ0lGSUVEEAASGAoUSU5ERVhfU1RBVEVfQlVJTERJTkcQARIVChFJTkRFWF9TVEFURV9SRUFEWRACEhgKFElOREVYX1NUQVRFX0RST1BQSU5HEAMSFgoSSU5ERVhfU1RBVEVfRkFJTEVEEARCNlo0Z2l0aHViLmNvbS9kYWxtb29yLWZyZWlnaHQvcWdyYXBoL2ludGVybmFsL2Jhc2Uvd2lyZWIGcHJvdG8z", [file_qgraph_wire_v1_schema]);
 
 /**
  * IndexDefinition declares an index. Package index has the syntax of fields and conditions.
@@ -96,6 +98,20 @@ export type IndexCatalog = Message<"qgraph.wire.v1.IndexCatalog"> & {
    * @generated from field: repeated qgraph.wire.v1.CatalogIndex indexes = 2;
    */
   indexes: CatalogIndex[];
+
+  /**
+   * that writers enforce (H12), ascending by prefix
+   *
+   * @generated from field: repeated qgraph.wire.v1.Schema schemas = 20;
+   */
+  schemas: Schema[];
+
+  /**
+   * the version that has last changed them
+   *
+   * @generated from field: uint64 schemas_version = 21;
+   */
+  schemasVersion: bigint;
 };
 
 /**
@@ -388,6 +404,11 @@ export type IndexRegistry = Message<"qgraph.wire.v1.IndexRegistry"> & {
    * @generated from field: bool has_unlisted_drop = 8;
    */
   hasUnlistedDrop: boolean;
+
+  /**
+   * @generated from field: qgraph.wire.v1.SchemaRegistry schemas = 20;
+   */
+  schemas?: SchemaRegistry | undefined;
 };
 
 /**
@@ -396,6 +417,96 @@ export type IndexRegistry = Message<"qgraph.wire.v1.IndexRegistry"> & {
  */
 export const IndexRegistrySchema: GenMessage<IndexRegistry> = /*@__PURE__*/
   messageDesc(file_qgraph_wire_v1_index, 9);
+
+/**
+ * @generated from message qgraph.wire.v1.SchemaRegistry
+ */
+export type SchemaRegistry = Message<"qgraph.wire.v1.SchemaRegistry"> & {
+  /**
+   * ascending by prefix
+   *
+   * @generated from field: repeated qgraph.wire.v1.SchemaRecord records = 1;
+   */
+  records: SchemaRecord[];
+
+  /**
+   * of the requests to change a schema
+   *
+   * @generated from field: uint64 change_count = 2;
+   */
+  changeCount: bigint;
+
+  /**
+   * that of the last request about a prefix that has no record
+   *
+   * @generated from field: uint64 unlisted_change_count = 3;
+   */
+  unlistedChangeCount: bigint;
+
+  /**
+   * the catalog has the result of this many
+   *
+   * @generated from field: uint64 published_change_count = 4;
+   */
+  publishedChangeCount: bigint;
+
+  /**
+   * the same, for an earlier catalog that every shard has logged
+   *
+   * @generated from field: uint64 previous_change_count = 5;
+   */
+  previousChangeCount: bigint;
+};
+
+/**
+ * Describes the message qgraph.wire.v1.SchemaRegistry.
+ * Use `create(SchemaRegistrySchema)` to create a new message.
+ */
+export const SchemaRegistrySchema: GenMessage<SchemaRegistry> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_index, 10);
+
+/**
+ * @generated from message qgraph.wire.v1.SchemaRecord
+ */
+export type SchemaRecord = Message<"qgraph.wire.v1.SchemaRecord"> & {
+  /**
+   * @generated from field: qgraph.wire.v1.Schema schema = 1;
+   */
+  schema?: Schema | undefined;
+
+  /**
+   * of the registry, after the last request about the prefix
+   *
+   * @generated from field: uint64 change_count = 2;
+   */
+  changeCount: bigint;
+
+  /**
+   * from which the schema is enforced; 0: it is not published yet
+   *
+   * @generated from field: uint64 catalog_version = 3;
+   */
+  catalogVersion: bigint;
+
+  /**
+   * what is left of the check of existing objects
+   *
+   * @generated from field: repeated qgraph.wire.v1.IndexCursor cursors = 4;
+   */
+  cursors: IndexCursor[];
+
+  /**
+   * @generated from field: qgraph.wire.v1.SchemaFindings findings = 5;
+   */
+  findings?: SchemaFindings | undefined;
+};
+
+/**
+ * Describes the message qgraph.wire.v1.SchemaRecord.
+ * Use `create(SchemaRecordSchema)` to create a new message.
+ */
+export const SchemaRecordSchema: GenMessage<SchemaRecord> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_index, 11);
 
 /**
  * IndexNameChange is the last request about one name.
@@ -428,7 +539,7 @@ export type IndexNameChange = Message<"qgraph.wire.v1.IndexNameChange"> & {
  * Use `create(IndexNameChangeSchema)` to create a new message.
  */
 export const IndexNameChangeSchema: GenMessage<IndexNameChange> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_index, 10);
+  messageDesc(file_qgraph_wire_v1_index, 12);
 
 /**
  * IndexRecord lasts from the request to create an index until it is dropped and has no entries.
@@ -520,7 +631,7 @@ export type IndexRecord = Message<"qgraph.wire.v1.IndexRecord"> & {
  * Use `create(IndexRecordSchema)` to create a new message.
  */
 export const IndexRecordSchema: GenMessage<IndexRecord> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_index, 11);
+  messageDesc(file_qgraph_wire_v1_index, 13);
 
 /**
  * IndexCursor is a position in a series of ranges: directories, or the partitions of an index.
@@ -551,7 +662,7 @@ export type IndexCursor = Message<"qgraph.wire.v1.IndexCursor"> & {
  * Use `create(IndexCursorSchema)` to create a new message.
  */
 export const IndexCursorSchema: GenMessage<IndexCursor> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_index, 12);
+  messageDesc(file_qgraph_wire_v1_index, 14);
 
 /**
  * IndexRequest changes nothing unless one of create, drop, pause_expiry and resume_expiry is set. Its response lists the indexes.
@@ -600,6 +711,13 @@ export type IndexRequest = Message<"qgraph.wire.v1.IndexRequest"> & {
    * @generated from field: bool requires_undropped_name = 5;
    */
   requiresUndroppedName: boolean;
+
+  /**
+   * instead of all else
+   *
+   * @generated from field: qgraph.wire.v1.SchemaRequest schemas = 20;
+   */
+  schemas?: SchemaRequest | undefined;
 };
 
 /**
@@ -607,7 +725,7 @@ export type IndexRequest = Message<"qgraph.wire.v1.IndexRequest"> & {
  * Use `create(IndexRequestSchema)` to create a new message.
  */
 export const IndexRequestSchema: GenMessage<IndexRequest> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_index, 13);
+  messageDesc(file_qgraph_wire_v1_index, 15);
 
 /**
  * @generated from message qgraph.wire.v1.IndexResponse
@@ -645,6 +763,13 @@ export type IndexResponse = Message<"qgraph.wire.v1.IndexResponse"> & {
    * @generated from field: bool is_redundant = 5;
    */
   isRedundant: boolean;
+
+  /**
+   * instead of all else
+   *
+   * @generated from field: qgraph.wire.v1.SchemaResponse schemas = 20;
+   */
+  schemas?: SchemaResponse | undefined;
 };
 
 /**
@@ -652,7 +777,7 @@ export type IndexResponse = Message<"qgraph.wire.v1.IndexResponse"> & {
  * Use `create(IndexResponseSchema)` to create a new message.
  */
 export const IndexResponseSchema: GenMessage<IndexResponse> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_index, 14);
+  messageDesc(file_qgraph_wire_v1_index, 16);
 
 /**
  * @generated from message qgraph.wire.v1.IndexStatus
@@ -729,7 +854,7 @@ export type IndexStatus = Message<"qgraph.wire.v1.IndexStatus"> & {
  * Use `create(IndexStatusSchema)` to create a new message.
  */
 export const IndexStatusSchema: GenMessage<IndexStatus> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_index, 15);
+  messageDesc(file_qgraph_wire_v1_index, 17);
 
 /**
  * @generated from enum qgraph.wire.v1.IndexState

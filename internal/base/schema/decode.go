@@ -1,0 +1,95 @@
+package schema
+
+import (
+	"encoding/json"
+	"fmt"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/tidwall/gjson"
+)
+
+// The limits of a value. The library computes with exact fractions, so 1e999999999 would take gigabytes.
+const (
+	maxDepth       = 64
+	maxNumberBytes = 128
+	maxExponent    = 499
+)
+
+// decodeValue returns the form of text that the library takes. The error is a *Violation or ErrTooManySteps.
+func decodeValue(text string, remainingSteps *int) (any, error) {
+	if *remainingSteps -= len(text) / bytesPerStep; *remainingSteps < 0 {
+		return nil, ErrTooManySteps
+	}
+	if !utf8.ValidString(text) {
+		return nil, &Violation{Message: "it is not valid UTF-8"}
+	}
+	if encoded := []byte(text); !json.Valid(encoded) {
+		return nil, &Violation{Message: fmt.Sprint("it is not JSON: ", json.Unmarshal(encoded, new(json.RawMessage)))}
+	}
+	d := decoder{remainingSteps: remainingSteps}
+	decoded := d.decode(gjson.Parse(text))
+	return decoded, d.err
+}
+
+type decoder struct {
+	remainingSteps *int
+	path           []string
+	err            error
+}
+
+func (d *decoder) refuse(format string, arguments ...any) {
+	d.err = &Violation{formatPointer(d.path), fmt.Sprintf(format, arguments...)}
+}
+
+func (d *decoder) decode(value gjson.Result) any {
+	// Each level scans its text again, several times as fast as json.Valid.
+	switch *d.remainingSteps -= 1 + len(value.Raw)/(4*bytesPerStep); {
+	case *d.remainingSteps < 0:
+		d.err = ErrTooManySteps
+	case len(d.path) > maxDepth:
+		d.refuse("it has over %d levels", maxDepth)
+	case value.Type == gjson.Number:
+		return d.decodeNumber(value.Raw)
+	case value.IsArray():
+		elements := []any{}
+		value.ForEach(func(_, element gjson.Result) bool {
+			elements = append(elements, d.decodeChild(strconv.Itoa(len(elements)), element))
+			return d.err == nil
+		})
+		return elements
+	case value.IsObject():
+		members := map[string]any{}
+		value.ForEach(func(name, member gjson.Result) bool {
+			if _, isRepeated := members[name.Str]; isRepeated { // decoders differ in which one they take
+				d.refuse("it has the member %.100q twice", name.Str)
+			} else {
+				members[name.Str] = d.decodeChild(name.Str, member)
+			}
+			return d.err == nil
+		})
+		return members
+	default:
+		return value.Value()
+	}
+	return nil
+}
+
+func (d *decoder) decodeChild(name string, child gjson.Result) any {
+	d.path = append(d.path, name)
+	decoded := d.decode(child)
+	d.path = d.path[:len(d.path)-1]
+	return decoded
+}
+
+func (d *decoder) decodeNumber(text string) json.Number {
+	exponent, err := 0, error(nil)
+	if position := strings.IndexAny(text, "eE"); position >= 0 {
+		exponent, err = strconv.Atoi(text[position+1:])
+	}
+	if err != nil || len(text) > maxNumberBytes || exponent > maxExponent || exponent < -maxExponent {
+		d.refuse("the number has over %d characters, or an exponent beyond ±%d", maxNumberBytes, maxExponent)
+	}
+	return json.Number(text)
+}

@@ -1,0 +1,193 @@
+// Package schema checks values against JSON Schemas, in a bounded number of steps. It reads no file and no URL.
+package schema
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"regexp"
+	"regexp/syntax"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/santhosh-tekuri/jsonschema/v6"
+	"golang.org/x/text/language"
+	"golang.org/x/text/message"
+)
+
+const (
+	// MaxDocumentBytes bounds the Compact text of one schema.
+	MaxDocumentBytes = 64 << 10
+	// MaxValueSteps bounds the check of one value against one schema. A step is about one subschema on one part of the value.
+	MaxValueSteps = 1_000_000
+	// maxPatternInstructions bounds the compiled regular expressions of one schema.
+	maxPatternInstructions = 100_000
+)
+
+// ErrTooManySteps ends a check before it exceeds its budget. The value may be valid.
+var ErrTooManySteps = errors.New("the check needs too many steps")
+
+// Violation is one reason why a value is invalid.
+type Violation struct {
+	Path    string // a JSON Pointer; "" is the whole value
+	Message string
+}
+
+func (v *Violation) Error() string { return fmt.Sprintf("at %.200q: %s", v.Path, v.Message) }
+
+// Schema is a compiled document. It is immutable.
+type Schema struct{ root *jsonschema.Schema }
+
+// strictDialect is draft 2020-12 without what would be ignored silently, such as a misspelt keyword, and without
+// the references and formats whose cost countSteps cannot bound.
+const strictDialect = `{
+	"$dynamicAnchor": "meta", "$ref": "https://json-schema.org/draft/2020-12/schema",
+	"properties": {
+		"$ref": {"pattern": "^#"}, "$dynamicRef": false, "$recursiveRef": false,
+		"format": {"enum": ["date-time", "date", "time", "duration", "email", "hostname", "ipv4", "ipv6", "uri", "uri-reference", "uuid", "json-pointer"]}
+	},
+	"patternProperties": {"^x-": true}, "unevaluatedProperties": false
+}`
+
+var getDialect = sync.OnceValue(func() *jsonschema.Schema {
+	document, _ := decodeValue(strictDialect, new(MaxValueSteps))
+	dialect, err := compileDocument(jsonschema.NewCompiler(), document)
+	if err != nil {
+		panic("the dialect of schemas is invalid: " + err.Error())
+	}
+	return dialect
+})
+
+// Compact removes the insignificant spaces of text, unless that is not JSON.
+func Compact(text string) string {
+	var compacted bytes.Buffer
+	if json.Compact(&compacted, []byte(text)) != nil {
+		return text
+	}
+	return compacted.String()
+}
+
+// Compile returns an error that is meant for the document's author if that is invalid.
+func Compile(text string) (*Schema, error) {
+	if text = Compact(text); len(text) > MaxDocumentBytes {
+		return nil, fmt.Errorf("the schema has %d bytes; the limit is %d", len(text), MaxDocumentBytes)
+	}
+	document, err := decodeValue(text, new(MaxValueSteps))
+	if err == nil {
+		err = findViolation(getDialect().Validate(document), "the keyword is unknown or not supported")
+	}
+	var root *jsonschema.Schema
+	if err == nil {
+		root, err = compileDocument(newPatternCompiler(), document)
+	}
+	if err == nil && !countSteps(root, nil, 0, new(MaxValueSteps)) {
+		err = errors.New("its references form a cycle, or expand to too many subschemas")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the schema is invalid: %w", err)
+	}
+	return &Schema{root}, nil
+}
+
+// pattern is a regular expression whose match takes at most instructionCount operations per byte.
+type pattern struct {
+	*regexp.Regexp
+	instructionCount int
+}
+
+// newPatternCompiler returns a compiler for one document, which checks formats and measures patterns.
+func newPatternCompiler() *jsonschema.Compiler {
+	compiler, patterns, instructionCount := jsonschema.NewCompiler(), map[string]*pattern{}, 0
+	compiler.AssertFormat()
+	compiler.UseRegexpEngine(func(text string) (jsonschema.Regexp, error) {
+		if known := patterns[text]; known != nil {
+			return known, nil
+		}
+		parsed, err := syntax.Parse(text, syntax.Perl)
+		if err != nil {
+			return nil, err
+		}
+		compiled := &pattern{instructionCount: countInstructions(parsed)}
+		if instructionCount += compiled.instructionCount; instructionCount > maxPatternInstructions {
+			return nil, fmt.Errorf("the patterns have over %d instructions", maxPatternInstructions)
+		}
+		compiled.Regexp, err = regexp.Compile(text)
+		patterns[text] = compiled
+		return compiled, err
+	})
+	return compiler
+}
+
+func compileDocument(compiler *jsonschema.Compiler, document any) (*jsonschema.Schema, error) {
+	const location = "qgraph:///schema"
+	compiler.UseLoader(jsonschema.SchemeURLLoader{}) // the default one reads files
+	compiler.DefaultDraft(jsonschema.Draft2020)
+	if err := compiler.AddResource(location, document); err != nil {
+		return nil, err
+	}
+	return compiler.Compile(location)
+}
+
+// Check returns nil, a *Violation or ErrTooManySteps. It subtracts the steps that it takes from remainingSteps.
+// A value that alone needs over MaxValueSteps is a violation.
+func (s *Schema) Check(value string, remainingSteps *int) error {
+	budget := min(*remainingSteps, MaxValueSteps)
+	remaining := budget
+	decoded, err := decodeValue(value, &remaining)
+	if err == nil && !countSteps(s.root, decoded, 0, &remaining) {
+		err = ErrTooManySteps
+	}
+	switch *remainingSteps -= budget - remaining; {
+	case errors.Is(err, ErrTooManySteps) && budget == MaxValueSteps:
+		return &Violation{Message: fmt.Sprintf("its check would take over %d steps", MaxValueSteps)}
+	case err != nil:
+		return err
+	}
+	return findViolation(s.root.Validate(decoded), "no value is allowed here")
+}
+
+var pointerEscaper = strings.NewReplacer("~", "~0", "/", "~1")
+
+func formatPointer(path []string) string {
+	var pointer strings.Builder
+	for _, name := range path {
+		pointer.WriteString("/" + pointerEscaper.Replace(name))
+	}
+	return pointer.String()
+}
+
+// findViolation returns nil or the *Violation for a result of Validate. It selects the deepest cause, which in a failed
+// "anyOf" belongs to the closest alternative. The library reports causes in the random order of maps, so ties go by their texts.
+func findViolation(err error, falseSchemaMessage string) error {
+	root, isInvalid := errors.AsType[*jsonschema.ValidationError](err)
+	if !isInvalid {
+		return err
+	}
+	var selected *jsonschema.ValidationError
+	var visit func(*jsonschema.ValidationError)
+	visit = func(e *jsonschema.ValidationError) {
+		for _, cause := range e.Causes {
+			visit(cause)
+		}
+		if len(e.Causes) == 0 && (selected == nil || compareCauses(e, selected) < 0) {
+			selected = e
+		}
+	}
+	visit(root)
+	text := selected.ErrorKind.LocalizedString(message.NewPrinter(language.English))
+	if text == "false schema" {
+		text = falseSchemaMessage
+	}
+	return &Violation{formatPointer(selected.InstanceLocation), truncateText(text)}
+}
+
+func compareCauses(a, b *jsonschema.ValidationError) int {
+	order := cmp.Or(len(b.InstanceLocation)-len(a.InstanceLocation), slices.Compare(a.InstanceLocation, b.InstanceLocation))
+	if order != 0 {
+		return order
+	}
+	return cmp.Or(strings.Compare(a.SchemaURL, b.SchemaURL), slices.Compare(a.ErrorKind.KeywordPath(), b.ErrorKind.KeywordPath()))
+}

@@ -1,0 +1,141 @@
+package schema
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+const shipmentSchema = `{
+	"type": "object", "required": ["depot", "weightKg"], "additionalProperties": false, "x-owner": "dispatch",
+	"properties": {
+		"depot": {"type": "string", "pattern": "^[a-z]+$"}, "weightKg": {"type": "integer", "minimum": 0},
+		"due": {"type": "string", "format": "date-time"}, "status": {"enum": ["open", "done"]},
+		"stops": {"type": "array", "items": {"$ref": "#/$defs/stop"}}, "a/b": {"const": 1}, "notes": true
+	},
+	"$defs": {"stop": {"anyOf": [{"type": "null"}, {"type": "object", "properties": {"gate": {"type": "string"}, "next": {"$ref": "#/$defs/stop"}}}]}}
+}`
+
+const validShipment = `{"depot": "leeds", "weightKg": 500, "due": "2030-01-08T14:00:00Z", "status": "open", "stops": [{"gate": "4"}, {"gate": "7"}], "notes": "Handle with care"}`
+
+func mustCompile(t testing.TB, text string) *Schema {
+	t.Helper()
+	s, err := Compile(text)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func TestViolationHasItsPath(t *testing.T) {
+	s := mustCompile(t, shipmentSchema)
+	const start = `{"depot": "leeds", "weightKg": 5`
+	for value, expected := range map[string]string{
+		validShipment:                      "<nil>",
+		start + `.0}`:                      "<nil>",
+		``:                                 `at "": it is not JSON`,
+		`{"weightKg": "heavy", `:           `at "": it is not JSON`,
+		start + `} {}`:                     `at "": it is not JSON`,
+		"\ufeff" + start + `}`:             `at "": it is not JSON`,
+		start + ", \"notes\": \"\xff\"}":   `at "": it is not valid UTF-8`,
+		`{"depot": "leeds"}`:               `at "": missing property 'weightKg'`,
+		start + `, "custmer": 1}`:          `at "": additional properties 'custmer'`,
+		start + `, "weightKg": 5}`:         `at "": it has the member "weightKg" twice`,
+		start + `.5}`:                      `at "/weightKg": got number, want integer`,
+		start + `e999999999}`:              `at "/weightKg": the number has`,
+		start + `, "due": "tomorrow"}`:     `at "/due": 'tomorrow' is not valid date-time`,
+		start + `, "a/b": 2}`:              `at "/a~1b": value must be 1`,
+		`{"depot": 1, "weightKg": "five"}`: `at "/depot": got number, want string`,
+		start + `, "stops": [null, {"next": {"gate": 4}}]}`:                             `at "/stops/1/next/gate": got number, want string`,
+		start + `, "notes": ` + strings.Repeat("[", 99) + strings.Repeat("]", 99) + `}`: `it has over 64 levels`,
+	} {
+		if err := s.Check(value, new(MaxValueSteps)); !strings.Contains(fmt.Sprint(err), expected) {
+			t.Errorf("%.100s gives %v, expected %s", value, err, expected)
+		}
+	}
+}
+
+func TestCompileRefuses(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "schema.json")
+	if err := os.WriteFile(path, []byte(`{}`), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for text, expected := range map[string]string{
+		`{"type": "object"`:                         "not JSON",
+		`{"properties": {"a": {"requird": ["b"]}}}`: `"/properties/a/requird": the keyword is unknown`,
+		`{"type": "text"}`:                          `"/type"`,
+		`{"format": "regex"}`:                       `"/format"`,
+		`{"pattern": "(?=a)"}`:                      "pattern",
+		`{"$ref": "file://` + path + `"}`:           `"/$ref"`,
+		`{"$schema": "file://` + path + `"}`:        "no URLLoader",
+		`{"$ref": "#/examples/0", "examples": [{"$ref": "file://` + path + `"}]}`: "no URLLoader",
+		`{"$ref": "#/$defs/absent"}`:                                 "not found",
+		`{"$dynamicRef": "#a"}`:                                      "not supported",
+		`{"allOf": [{"$ref": "#"}]}`:                                 "cycle",
+		`{"minimum": 1e9999}`:                                        "exponent",
+		`{"pattern": "(` + strings.Repeat("x", 200) + `){1000}"}`:    "instructions",
+		`{"title": "` + strings.Repeat("a", MaxDocumentBytes) + `"}`: "the limit is 65536",
+	} {
+		if _, err := Compile(text); !strings.Contains(fmt.Sprint(err), expected) {
+			t.Errorf("%.100s gives %v, expected %s", text, err, expected)
+		}
+	}
+	mustCompile(t, `{"$schema": "http://json-schema.org/draft-07/schema#", "items": {"$ref": "#/definitions/a"}, "definitions": {"a": {"type": "string"}}}`)
+}
+
+func repeatElements(element string, count int) string {
+	return "[" + strings.Repeat(element+",", count-1) + element + "]"
+}
+
+// costlyChecks would take the library from seconds to years, at their largest sizes.
+var costlyChecks = []struct {
+	name, schema string
+	buildValue   func(size int) string
+	maxSize      int
+}{
+	{"recursion", `{"oneOf": [{"items": {"$ref": "#"}}, {"items": {"$ref": "#"}}]}`, func(size int) string { return strings.Repeat("[", size) + strings.Repeat("]", size) }, 60},
+	{"subschemas", `{"items": {"allOf": ` + repeatElements(`{"minimum": 1}`, 1000) + `}}`, func(size int) string { return repeatElements("0", size) }, 100_000},
+	{"pattern", `{"pattern": "(a?){900}b"}`, func(size int) string { return `"` + strings.Repeat("a", size) + `"` }, 1_000_000},
+	{"enum", `{"items": {"enum": ` + repeatElements("2e499", 5000) + `}}`, func(size int) string { return repeatElements("1e499", size) }, 100_000},
+	{"errors", `{"items": {"type": "string"}}`, func(size int) string { return repeatElements("0", size) }, 500_000},
+}
+
+func TestCostlyCheckEndsAtTheBudget(t *testing.T) {
+	for _, c := range costlyChecks {
+		if err := mustCompile(t, c.schema).Check(c.buildValue(c.maxSize), new(MaxValueSteps)); !strings.Contains(fmt.Sprint(err), "over 1000000 steps") {
+			t.Errorf("%s gives %v, expected the limit of steps", c.name, err)
+		}
+	}
+	s, remainingSteps := mustCompile(t, shipmentSchema), 10
+	if err := s.Check(validShipment, &remainingSteps); !errors.Is(err, ErrTooManySteps) {
+		t.Errorf("a small budget gives %v, expected ErrTooManySteps", err)
+	}
+	large := `{"depot": "leeds", "weightKg": 5, "stops": ` + repeatElements(`{"gate": "north"}`, 55_000) + `}`
+	if err := s.Check(large, new(MaxValueSteps)); err != nil {
+		t.Errorf("a value of %d bytes gives %v, expected it to be valid", len(large), err)
+	}
+}
+
+func BenchmarkCheck(b *testing.B) {
+	run := func(name string, s *Schema, value string) {
+		b.Run(name, func(b *testing.B) {
+			remainingSteps := 0
+			for b.ReportAllocs(); b.Loop(); {
+				remainingSteps = MaxValueSteps
+				_ = s.Check(value, &remainingSteps)
+			}
+			b.ReportMetric(float64(MaxValueSteps-remainingSteps), "steps")
+		})
+	}
+	run("shipment", mustCompile(b, shipmentSchema), validShipment)
+	for _, c := range costlyChecks { // at about the largest size that the library is given
+		s, size := mustCompile(b, c.schema), c.maxSize
+		for strings.Contains(fmt.Sprint(s.Check(c.buildValue(size), new(MaxValueSteps))), "steps") {
+			size = size * 9 / 10
+		}
+		run(c.name, s, c.buildValue(size))
+	}
+}

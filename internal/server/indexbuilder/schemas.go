@@ -1,0 +1,99 @@
+package indexbuilder
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/index"
+	"github.com/dalmoor-freight/qgraph/internal/base/schema"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+)
+
+// handleSchemaRequest records that a schema is to be changed, and lists the schemas. A Builder does the rest.
+func handleSchemaRequest(
+	ctx context.Context, engine *txn.Engine, shardCount uint32, clusterVersion wire.ClusterVersion, request *wire.SchemaRequest,
+) (*wire.SchemaResponse, error) {
+	if request.IsChange() && clusterVersion < wire.Version3 {
+		return nil, fmt.Errorf("%w: schemas need every server to be upgraded", txn.ErrInvalid)
+	}
+	if request = request.CloneVT(); request.Set != nil {
+		request.Set.Document = schema.Compact(request.Set.Document)
+		if _, err := schema.Compile(request.Set.Document); err != nil {
+			return nil, fmt.Errorf("%w: %w", txn.ErrInvalid, err)
+		}
+	}
+	var isOutdated bool
+	var failure *wire.Failure
+	registry, err := updateRegistry(ctx, engine, func(_ *txn.Tx, registry index.Registry) error {
+		if request.IsChange() {
+			isOutdated, failure = registry.ApplySchemaRequest(request)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	} else if failure != nil {
+		return nil, txn.ConvertFailure(failure)
+	}
+	response := registry.DescribeSchemas(shardCount)
+	response.IsOutdated = isOutdated
+	return response, nil
+}
+
+// runSchemaRound checks a part of the objects of an enforced schema. One that is valid when it is read stays so (H12).
+func (b Builder) runSchemaRound(ctx context.Context, started *wire.SchemaRecord) error {
+	r := &round{Builder: b, record: &wire.IndexRecord{ChangedVersion: started.CatalogVersion}, endsAt: b.Runtime.GetMonotonicTime() + roundDuration}
+	set, cursors := schema.CompileSet(started.Schema), started.CloneVT().Cursors
+	findings := make([]wire.SchemaFindings, len(cursors))
+	locateDirectory := func(shard uint32) (uint32, string) { return shard, started.Schema.Prefix }
+	err := b.runTasks(ctx, len(cursors), func(ctx context.Context, number int) error {
+		return r.advanceCursor(ctx, cursors[number], b.PageSize, locateDirectory, func(shard uint32, items []*wire.Item) (bool, error) {
+			objects := batch{shard: shard}
+			for _, item := range items {
+				objects.keys = append(objects.keys, item.Key)
+			}
+			var found wire.SchemaFindings
+			err := runBatch(objects, func(objects batch) error { return b.checkBatch(ctx, set, objects, &found) })
+			if err == nil { // otherwise the cursor stays before the page
+				addFindings(&findings[number], &found)
+			}
+			return false, err
+		})
+	})
+	var total wire.SchemaFindings
+	for i := range findings {
+		addFindings(&total, &findings[i])
+	}
+	cursors = slices.DeleteFunc(cursors, func(cursor *wire.IndexCursor) bool { return cursor.Range == cursor.EndRange })
+	if _, storeErr := b.editRegistry(ctx, func(registry index.Registry) { registry.AddSchemaFindings(started, cursors, &total) }); storeErr != nil {
+		return storeErr
+	}
+	return err
+}
+
+func addFindings(total, added *wire.SchemaFindings) {
+	total.ObjectCount, total.ViolationCount = total.ObjectCount+added.ObjectCount, total.ViolationCount+added.ViolationCount
+	total.Violations = append(total.Violations, added.Violations[:min(len(added.Violations), index.MaxListedViolations-len(total.Violations))]...)
+}
+
+// checkBatch validates its reads first (S8), so that it reports no value of a deposed leader.
+func (b Builder) checkBatch(ctx context.Context, set *schema.Set, objects batch, found *wire.SchemaFindings) error {
+	var read []txn.Object
+	err := b.runBatchTransaction(ctx, objects, func(tx *txn.Tx) (err error) {
+		read, err = tx.GetMany(objects.keys...)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for _, object := range slices.DeleteFunc(read, func(object txn.Object) bool { return !object.Exists }) {
+		_, violation, _ := set.CheckValue(object.Key, string(object.Value), new(math.MaxInt)) // the budget leaves no error
+		if found.ObjectCount++; violation != nil {
+			found.ViolationCount, found.Violations = found.ViolationCount+1, append(found.Violations, violation)
+		}
+	}
+	return nil
+}
