@@ -90,7 +90,7 @@ func (rs *readService) scanQueries(s *session, evaluators []*query.Evaluator, do
 // readQueryObjects reads as many objects as fit in one response. The client reads the others itself.
 func (rs *readService) readQueryObjects(op *operation, e *query.Evaluator, prefersAtomic bool) {
 	var scanned []*wire.Item
-	read := &wire.ReadRequest{SkipsCache: true}
+	read := &wire.ReadRequest{SkipsCache: true, NearbyLocation: e.GuessLocation()}
 	e.VisitObjects(func(key string, body *wire.Item) {
 		if body != nil {
 			scanned = append(scanned, body)

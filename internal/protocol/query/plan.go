@@ -134,6 +134,15 @@ func (p *Plan) selectEntries(query *wire.Query) (err error) {
 	return err
 }
 
+// GuessLocation returns the location at which p's objects are expected, or 0. It is that of their entries if these lie with
+// the group that their value names.
+func (p *Plan) GuessLocation() uint32 {
+	if p == nil || p.Index == nil || !p.Index.IsPartitionedByValue() || len(p.Partitions) != 1 {
+		return 0
+	}
+	return wire.EncodeLocation(p.Partitions[0].Shard)
+}
+
 // selectKeys lists the directories (P1), unless a tag puts all keys on one shard.
 func (p *Plan) selectKeys(query *wire.Query) error {
 	start, startErr := decodeKeyBound("start", query.Start, query.ExcludesStart)

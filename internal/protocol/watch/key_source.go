@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -26,6 +27,9 @@ type keySource struct {
 func (h *Hub) openKeySource(q *liveQuery, key string) *keySource {
 	key = strings.Clone(key)
 	s := &keySource{source: source{query: q, target: target{text: key}, shard: h.findShard(key)}}
+	if h.keys[key] == nil && keyspace.IsMovable(key) { // a shard without the object redirects to its directory (P2)
+		s.shard = wire.DecodeLocation(q.plan.GuessLocation(), s.shard)
+	}
 	s.item, s.counters = &wire.Item{Key: key, Absent: true}, q.zeroCounters
 	q.addCopyBytes(measureItem(s.item))
 	h.addTargets(s.shard, []target{s.target}, s)
