@@ -27,7 +27,7 @@ func newPromoteCommand() (*cobra.Command, func(*clusterOperation, context.Contex
 	}
 	var options standby.PromotionOptions
 	command.Flags().BoolVar(&options.AcceptsLoss, "accept-loss", false, "give up the commits that only the other cluster has")
-	command.Flags().BoolVar(&options.ExpiresConsumers, "expire-consumers", false, "in a planned switch, expire the consumers that are behind instead of waiting for them")
+	command.Flags().BoolVar(&options.ExpiresConsumers, "expire-consumers", false, "in a planned switch, expire the consumers that do not catch up within 3 s, instead of failing")
 	return command, func(o *clusterOperation, ctx context.Context, _ []string) error {
 		current, _, err := o.sendRequest(ctx, &wire.AdminRequest{GetLayout: true, IsLinearizable: true})
 		if err != nil {

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"fmt"
@@ -109,7 +108,7 @@ func newStandbyLostCommand(connection *connectionFlags) (*cobra.Command, func(*c
 			return err
 		}
 		defer client.Close()
-		p.options.After, p.output = cmp.Or(p.options.After, succession.LastCursor), bufio.NewWriter(command.OutOrStdout())
+		p.options.After, p.output = cmp.Or(p.options.After, succession.LastCursor), command.OutOrStdout()
 		return p.printFeed(command.Context(), client)
 	}
 }

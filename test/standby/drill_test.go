@@ -170,7 +170,7 @@ func (d *drill) waitForCommits(step string) {
 			}
 			return nil
 		})
-		d.t.Logf("%s, the longest commit of the client %s took %d ms", step, c.name, c.longestGapMs.Swap(0))
+		d.t.Logf("%s, the client %s has %d entries, and the longest commit took %d ms", step, c.name, c.acknowledgedCount.Load(), c.longestGapMs.Swap(0))
 	}
 }
 
@@ -188,7 +188,7 @@ func (d *drill) checkEntries(lostKeys map[string]bool) {
 				case objects[0].Exists:
 					storedCount++
 				case !lostKeys[objects[0].Key]:
-					return fmt.Errorf("%s was acknowledged, but is neither stored nor listed as lost", objects[0].Key)
+					d.t.Errorf("%s was acknowledged, but is neither stored nor listed as lost", objects[0].Key)
 				}
 				if value := string(objects[0].Value); lostKeys == nil && c.name != "http" && number > 0 && value != c.formatKey(number-1) {
 					return fmt.Errorf("%s has read %q as its predecessor", objects[0].Key, value)
@@ -223,7 +223,7 @@ func TestDrill(t *testing.T) {
 	}
 	south.expectSuccess("standby", "init", "--primary", north.joinAddresses())
 	south.startCommand("standby", "follow")
-	north.expectSuccess("changes", "consumer", "create", "billing", "--prefix=entry/")
+	north.expectSuccess("changes", "consumer", "create", "billing", "--prefix=entry/", "--partitions=3")
 	d := newDrill(t, north, south)
 	stopCommitters, stopConsumer := d.startCommitters(), startWorkers(t, d.runConsumer)
 	d.waitForCommits("at the start")

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -22,21 +24,31 @@ type follower struct {
 }
 
 // Follow replicates between named and its counterpart until ctx ends, in whichever direction their roles say. Of several
-// processes, one works and the others wait for it to fail. report gets events for the operator, each once.
+// processes, one works and the others wait for it to fail. report gets events for the operator.
 func Follow(ctx context.Context, named *Cluster, report func(message string)) error {
-	f := follower{named: named, owner: named.DrawRandom() | 1, report: report}
-	for lastMessage := ""; ; {
+	f := follower{named: named, owner: named.DrawRandom() | 1, report: omitRepetitions(report)}
+	for {
 		err := f.followPairing(ctx)
 		switch {
 		case ctx.Err() != nil:
 			return nil //nolint:nilerr // the end of ctx is the regular end
 		case errors.Is(err, errUnpaired):
 			return err
-		case err.Error() != lastMessage:
-			lastMessage = err.Error()
-			report("waiting: " + lastMessage)
 		}
+		f.report("waiting: " + err.Error())
 		_ = named.Sleep(ctx, retryInterval, nil) // the next call reports the end of ctx
+	}
+}
+
+// omitRepetitions drops a message that has the same first two clauses as the previous one. The later ones name varying servers.
+func omitRepetitions(report func(string)) func(string) {
+	var previous []string
+	return func(message string) {
+		clauses := strings.Split(message, ": ")
+		if clauses = clauses[:min(len(clauses), 2)]; !slices.Equal(clauses, previous) {
+			report(message)
+		}
+		previous = clauses
 	}
 }
 
@@ -62,6 +74,9 @@ func (f follower) followPairing(ctx context.Context) error {
 	target, targetLayout, primaryLayout := other, otherLayout, layout
 	if layout.IsFenced() {
 		target, targetLayout, primaryLayout = f.named, layout, otherLayout
+	}
+	if primaryLayout.IsStandby() {
+		return errSealed
 	}
 	if isHandedOver(targetLayout, primaryLayout) {
 		if targetLayout, err = target.followSuccessor(ctx, targetLayout, primaryLayout); err != nil {

@@ -14,8 +14,10 @@ import (
 
 const (
 	// catchUpTimeout bounds the wait for the standby and the consumers before the pause, and pauseTimeout that during it.
-	catchUpTimeout  = 20 * time.Second
-	pauseTimeout    = 15 * time.Second
+	catchUpTimeout = 20 * time.Second
+	pauseTimeout   = 15 * time.Second
+	// consumerTimeout is how long a switch with PromotionOptions.ExpiresConsumers waits for a consumer.
+	consumerTimeout = 3 * time.Second
 	switchPollDelay = 20 * time.Millisecond
 )
 
@@ -30,6 +32,8 @@ type plannedSwitch struct {
 	layout  *wire.Layout // of the standby
 	options PromotionOptions
 	primary *Cluster
+	// abandonedConsumers have exceeded consumerTimeout, so the pause does not wait for them again.
+	abandonedConsumers []string
 }
 
 func (p *plannedSwitch) run(ctx context.Context) error {
@@ -147,10 +151,11 @@ func (p *plannedSwitch) checkIndexes(ctx context.Context) error {
 }
 
 // waitForReaders waits until the standby and the consumers have every transaction through cursor, and returns the names of the
-// consumers that do. With ExpiresConsumers it waits only for the standby.
+// consumers that do.
 func (p *plannedSwitch) waitForReaders(ctx context.Context, started *replicator, cursor string, timeout time.Duration) ([]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	startedAt := time.Now()
 	for obstacle := errors.New("the primary does not answer"); ; {
 		if progress := started.progress.get(); progress.Cursor < cursor {
 			obstacle = fmt.Errorf("the standby has not caught up within %v", timeout)
@@ -159,7 +164,8 @@ func (p *plannedSwitch) waitForReaders(ctx context.Context, started *replicator,
 			}
 		} else if complete, behind, err := p.classifyConsumers(ctx, cursor); err != nil && ctx.Err() == nil {
 			obstacle = err
-		} else if err == nil && (len(behind) == 0 || p.options.ExpiresConsumers) {
+		} else if err == nil && (len(behind) == 0 || p.options.ExpiresConsumers && time.Since(startedAt) > consumerTimeout) {
+			p.abandonedConsumers = append(p.abandonedConsumers, behind...)
 			return complete, nil
 		} else if err == nil {
 			obstacle = fmt.Errorf("the consumers %q have not caught up within %v; run their workers, delete them, or add --expire-consumers", behind, timeout)
@@ -174,19 +180,22 @@ func (p *plannedSwitch) waitForReaders(ctx context.Context, started *replicator,
 	}
 }
 
-// classifyConsumers omits the standby's own consumer, and those that have expired.
+// classifyConsumers omits the standby's own consumer, and those that are expired or abandoned.
 func (p *plannedSwitch) classifyConsumers(ctx context.Context, cursor string) (complete, behind []string, _ error) {
 	consumers, err := p.primary.getFeed().ListConsumers(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
 	for _, consumer := range consumers {
-		if consumer.IsExpired || consumer.Name == formatConsumerName(p.store.ID) {
+		if consumer.IsExpired || consumer.Name == formatConsumerName(p.store.ID) || slices.Contains(p.abandonedConsumers, consumer.Name) {
 			continue
 		}
 		page := new(wire.FeedPage)
 		if consumer.Cursor < cursor {
-			request := &wire.ReadFeedRequest{After: consumer.Cursor, Through: cursor, Prefixes: consumer.Prefixes, Limit: 1}
+			request := &wire.ReadFeedRequest{
+				After: consumer.Cursor, Through: cursor, Limit: 1,
+				Prefixes: consumer.Prefixes, ExcludedPrefixes: consumer.ExcludedPrefixes,
+			}
 			if page, err = p.primary.getFeed().ReadPage(ctx, request); err != nil {
 				return nil, nil, err
 			}

@@ -61,9 +61,7 @@ func (r *replicator) run(ctx context.Context) error {
 			if ctx.Err() != nil || errors.Is(err, errTakenOver) || errors.Is(err, errRoleOutdated) {
 				return err
 			}
-			if err.Error() != r.progress.get().Error {
-				r.report("trying again after: " + err.Error())
-			}
+			r.report("trying again after: " + err.Error())
 			r.progress.update(func(p *wire.StandbyProgress) { p.Error = err.Error() })
 			if err := r.store.Sleep(ctx, retryInterval, nil); err != nil {
 				return err
