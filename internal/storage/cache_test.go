@@ -10,7 +10,6 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 )
 
@@ -173,7 +172,7 @@ func TestCheckpointsCursorsAndCopiesRunBesideTheWriter(t *testing.T) {
 		var readers sync.WaitGroup
 		readers.Go(func() { frozen.All(func(m Mutation) bool { return checkValue(m.Value) }) })
 		readers.Go(func() { _, _ = cursor.Read(func(_ ColumnFamily, _, value []byte) bool { return checkValue(value) }) })
-		readers.Go(func() { p.CopyConcurrently(new(buffer.Arena), Bodies, "1", keyspace.HashKey("1")) })
+		readers.Go(func() { p.VisitConcurrently(Bodies, "1", keyspace.HashKey("1"), func([]byte) {}) })
 		writeAll(2*round + 1)
 		readers.Wait()
 		_ = cursor.Close()

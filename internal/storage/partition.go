@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 )
 
@@ -112,14 +111,13 @@ func (p *Partition) GetHashed(family ColumnFamily, key string, keyHash uint64) (
 	return it.getValue(), true
 }
 
-// CopyConcurrently copies the cached value of key into memory, or returns nil. Any goroutine may call it at any time.
-func (p *Partition) CopyConcurrently(memory *buffer.Arena, family ColumnFamily, key string, keyHash uint64) []byte {
+// VisitConcurrently lends the value of key to visit, if it is cached and not absent. Any goroutine may call it at any time.
+func (p *Partition) VisitConcurrently(family ColumnFamily, key string, keyHash uint64, visit func(value []byte)) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if it, _ := p.items.find(family, key, keyHash); it != nil && it.getValue() != nil {
-		return memory.Clone(it.getValue())
+		visit(it.getValue())
 	}
-	return nil
 }
 
 // Prefetch loads the slot of the key with the given keyspace.HashKey.

@@ -37,6 +37,12 @@ func (r *routeTable) chooseServer(request *wire.Request) (server uint32, isSplit
 		if shard, found := findMoveSource(commit); found && r.ReplicaCount == 0 {
 			return r.Leaders[shard], false // any server may coordinate, and this one reads the object without a round trip
 		}
+		if r.ReplicaCount == 0 && len(commit.Parts) > 0 {
+			// The objects that join another group are usually among the others that the transaction has read.
+			if largest := slices.MaxFunc(commit.Parts, func(a, b *wire.Part) int { return len(a.Reads) - len(b.Reads) }); len(largest.Reads) > 1 {
+				return r.Leaders[largest.Shard], false
+			}
+		}
 		return r.chooseCoordinator(commit), false
 	}
 	switch read := request.GetRead(); {

@@ -60,3 +60,15 @@ func TestMoveGoesToTheLeaderOfItsSourceIfAnyServerMayCoordinate(t *testing.T) {
 		t.Errorf("got server %d with isScattered %t, expected 3 and false", server, isScattered(request))
 	}
 }
+
+func TestCommitGoesToTheLeaderOfItsLargestPartIfAnyServerMayCoordinate(t *testing.T) {
+	routes := newRouteTable(&wire.Routes{Addresses: []string{"a", "b", "c"}, Self: 1, Leaders: []uint32{1, 2, 3}}, 1, 3)
+	for readCount, expectedServer := range map[int]uint32{1: 0, 2: 3} {
+		request := &wire.Request{Operation: &wire.Request_Commit{Commit: &wire.Commit{
+			Parts: []*wire.Part{{Shard: 1, Reads: make([]*wire.Read, 1)}, {Shard: 2, Reads: make([]*wire.Read, readCount)}},
+		}}}
+		if server, _ := routes.chooseServer(request); server != expectedServer {
+			t.Errorf("a commit whose largest part has %d reads goes to server %d, expected %d", readCount, server, expectedServer)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package affinity
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -28,6 +29,7 @@ const (
 type Join struct {
 	Key, AnchorKey     string
 	Shard, AnchorShard uint32 // where they are expected
+	AnchorGroup        uint64 // 0 if the anchor has to be read
 	// isNew is set if the transaction may create the object. Otherwise it makes it an element of the anchor.
 	isNew bool
 }
@@ -69,7 +71,7 @@ func (p *Placer) ListJoins(commit *wire.Commit, findShard func(key string, named
 			anchor = f.findAnchorOfNewObject(a, shardCount)
 		}
 		if anchor != nil && anchor.shard != a.shard && len(joins) < maxJoinCount && f.admitJoin(anchor.shard, shardCount) {
-			joins = append(joins, Join{a.key, anchor.key, a.shard, anchor.shard, !a.exists})
+			joins = append(joins, Join{Key: a.key, AnchorKey: anchor.key, Shard: a.shard, AnchorShard: anchor.shard, isNew: !a.exists})
 		}
 	}
 	clear(f.accesses)
@@ -183,16 +185,17 @@ func (f *joinFinder) admitJoin(shard, shardCount uint32) bool {
 	return int(f.recentCounts[shard]) <= joinBurst+max(f.recentCount/joinShareDivisor, maxFairShares*f.recentCount/int(shardCount))
 }
 
-// BuildGroupChange takes the wire.WholeObject items of j's object and anchor. It returns nil if the object stays.
+// BuildGroupChange takes the wire.WholeObject items of j's object and, unless AnchorGroup is set, of its anchor.
+// It returns nil if the object stays.
 func (j Join) BuildGroupChange(item, anchorItem *wire.Item) *wire.GroupChange {
 	var stored, anchor wire.StoredObject
 	wire.MustDecode(item.Content, &stored)
-	wire.MustDecode(anchorItem.Content, &anchor)
-	placement, group := stored.Placement, anchor.Placement.GetGroup()
-	if group == 0 {
-		group = keyspace.GetImplicitGroup(j.AnchorKey)
+	placement, group := stored.Placement, j.AnchorGroup
+	if group == 0 && !anchorItem.Absent {
+		wire.MustDecode(anchorItem.Content, &anchor)
+		group = cmp.Or(anchor.Placement.GetGroup(), keyspace.GetImplicitGroup(j.AnchorKey))
 	}
-	if anchorItem.Absent || item.Hot || len(item.Content) > maxMovedObjectBytes || placement.GetIsDeclared() ||
+	if group == 0 || item.Hot || len(item.Content) > maxMovedObjectBytes || placement.GetIsDeclared() ||
 		placement.GetReversalCount() > 0 || placement.GetGroup() == group || j.isNew && placement.GetGroup() != 0 {
 		return nil
 	}

@@ -168,6 +168,9 @@ func (ct *callTable) finishCall(c *call, response *wire.ShardResponse) {
 		} else if c.request.Read == nil && c.request.Validate == nil {
 			merged.Redirects = append(merged.Redirects, response.Redirects...)
 		} else if len(response.Redirects) > 0 {
+			if c.redirectCount == 0 && c.request.Read != nil {
+				ct.locator.skipDirectories(c.request.Shard, response.Redirects)
+			}
 			ct.startGroup(group, followRedirects(c, response.Redirects))
 			return
 		}

@@ -19,12 +19,17 @@ func (cs *commitService) listJoins(op *operation, plan relocation.Plan) []affini
 		op.lock != nil || commit.ContendedKey != "" {
 		return nil
 	}
-	return slices.DeleteFunc(cs.placer.ListJoins(commit, plan.FindShard), func(join affinity.Join) bool {
+	joins := cs.placer.ListJoins(commit, plan.FindShard)
+	for index := 0; index < len(joins) && cs.locator.replicas != nil; index++ {
+		join := &joins[index]
+		join.AnchorGroup = cs.locator.replicas.FindGroup(join.AnchorKey, join.AnchorShard)
+	}
+	return slices.DeleteFunc(joins, func(join affinity.Join) bool {
 		return cs.routes.FindLeader(cs.locator.getShard(join.Key)) == 0
 	})
 }
 
-// listJoinReads reads each object as for a move. Of an anchor, only the group is needed.
+// listJoinReads reads each object as for a move. Of an anchor, only the group is needed, unless a local replica has told it.
 func listJoinReads(joins []affinity.Join) (reads []planningRead) {
 	addRead := func(key string, shard uint32, isHeld bool) {
 		if !slices.ContainsFunc(reads, func(read planningRead) bool { return read.key == key }) {
@@ -35,7 +40,9 @@ func listJoinReads(joins []affinity.Join) (reads []planningRead) {
 		addRead(join.Key, join.Shard, true)
 	}
 	for _, join := range joins {
-		addRead(join.AnchorKey, join.AnchorShard, false)
+		if join.AnchorGroup == 0 {
+			addRead(join.AnchorKey, join.AnchorShard, false)
+		}
 	}
 	return reads
 }
@@ -44,7 +51,7 @@ func listJoinReads(joins []affinity.Join) (reads []planningRead) {
 func addJoins(op *operation, plan *relocation.Plan) {
 	op.joins = slices.DeleteFunc(op.joins, func(join affinity.Join) bool {
 		item, anchorItem := plan.Items[join.Key], plan.Items[join.AnchorKey]
-		if item == nil || anchorItem == nil {
+		if item == nil || anchorItem == nil && join.AnchorGroup == 0 {
 			return true
 		}
 		change := join.BuildGroupChange(item, anchorItem)

@@ -12,11 +12,23 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/protocol/route"
 )
 
+// LocalReplicas gives hints from the replicas on this server, whether they lead or follow.
+type LocalReplicas interface {
+	// FindRecordedShard returns the shard that the replica of directory names for key.
+	FindRecordedShard(key string, directory uint32) (shard uint32, found bool)
+	// FindGroup returns the group that others take to join the object with key, or 0 unless the replica of shard has it.
+	FindGroup(key string, shard uint32) uint64
+}
+
+// SetLocalReplicas precedes the first request.
+func (h *Frontend) SetLocalReplicas(replicas LocalReplicas) { h.locator.replicas = replicas }
+
 // locator chooses the shards to ask for keys. All that it knows are hints.
 type locator struct {
-	process *nodestate.State
-	routes  *route.Table
-	cache   *relocation.Cache
+	process  *nodestate.State
+	routes   *route.Table
+	cache    *relocation.Cache
+	replicas LocalReplicas // or nil
 	// findWatchedShard is watch.Hub.FindWatchedShard.
 	findWatchedShard func(key string) (shard uint32, isWatched bool)
 }
@@ -44,6 +56,45 @@ func (lc *locator) chooseShard(key string, location, nearbyLocation uint32) uint
 		return shard
 	}
 	return lc.getShard(key)
+}
+
+// findRecordedShard asks this server's replica of key's directory, if it has one.
+func (lc *locator) findRecordedShard(key string) (shard uint32, found bool) {
+	if lc.replicas == nil || !keyspace.IsMovable(key) {
+		return 0, false
+	}
+	return lc.replicas.FindRecordedShard(key, lc.getShard(key))
+}
+
+// addRecordedLocations replaces the guesses of a client's read by what this server's replicas of the directories know. A wrong
+// guess would cost two more round trips.
+func (lc *locator) addRecordedLocations(request *wire.ReadRequest) {
+	if len(request.Keys) > maxGuessedKeys || request.NearbyLocation == 0 && !request.LacksLocations() {
+		return
+	}
+	for index, key := range request.Keys {
+		if request.GetLocation(index) != 0 {
+			continue
+		}
+		if shard, found := lc.findRecordedShard(key); found {
+			if len(request.Locations) == 0 {
+				request.Locations = make([]uint32, len(request.Keys))
+			}
+			request.Locations[index] = wire.EncodeLocation(shard)
+			request.NearbyLocation = cmp.Or(request.NearbyLocation, request.Locations[index])
+		}
+	}
+}
+
+// skipDirectories changes each redirect from shard to a directory into one to the shard that this server's replica of it names.
+func (lc *locator) skipDirectories(shard uint32, redirects []*wire.Redirect) {
+	for _, redirect := range redirects {
+		if key := redirect.Read.Key; redirect.Shard == lc.getShard(key) {
+			if recorded, found := lc.findRecordedShard(key); found && recorded != shard && lc.routes.FindLeader(recorded) != 0 {
+				redirect.Shard = recorded
+			}
+		}
+	}
 }
 
 func (lc *locator) recordLocations(items []*wire.Item) {

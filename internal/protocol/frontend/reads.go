@@ -28,6 +28,7 @@ func (rs *readService) read(op *operation, request *wire.ReadRequest) {
 	if op.session.internal == nil { // a client only borrows the response
 		op.group.itemOwner = op
 	}
+	rs.locator.addRecordedLocations(request)
 	if shard, needsProbe := rs.locator.guessNearbyLocation(request); needsProbe {
 		op.calls = appendCall(op.calls, shard)
 		op.calls[0].request.Read, op.calls[0].probedRead = copyKeys(request, []uint64{0}, op.getMemory()), request

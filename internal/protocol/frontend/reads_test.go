@@ -63,7 +63,13 @@ func (l *readLeaders) buildResponse(request *wire.ShardRequest) *wire.ShardRespo
 // readUnlocatedKeys reads keys as a client that expects groups and has no hint. It returns the number of calls.
 func (l *readLeaders) readUnlocatedKeys(t *testing.T, keys ...string) (callCount int) {
 	t.Helper()
-	read := &wire.ReadRequest{Keys: slices.Clone(keys), Locations: make([]uint32, len(keys))}
+	return l.readKeys(t, make([]uint32, len(keys)), keys...)
+}
+
+// readKeys reads keys with the given hints, and returns the number of calls.
+func (l *readLeaders) readKeys(t *testing.T, locations []uint32, keys ...string) (callCount int) {
+	t.Helper()
+	read := &wire.ReadRequest{Keys: slices.Clone(keys), Locations: locations}
 	l.frontend.HandleRequests(1, wire.NewRequestFrame(&wire.RequestBatch{Requests: []*wire.Request{{Operation: &wire.Request_Read{Read: read}}}}))
 	for ; len(l.queued) > 0; l.queued, callCount = l.queued[1:], callCount+1 {
 		encoded := wire.Encode(l.buildResponse(l.queued[0]))
@@ -100,6 +106,40 @@ func TestReadWithoutHintsFindsAGroupWithOneRedirect(t *testing.T) {
 		{"no group", []string{"x", "y"}, 2},
 	} {
 		if callCount := leaders.readUnlocatedKeys(t, c.keys...); callCount != c.expectedCallCount {
+			t.Errorf("a read with %s made %d calls, expected %d", c.name, callCount, c.expectedCallCount)
+		}
+	}
+}
+
+// recordedShards is a LocalReplicas with the directory records of its keys.
+type recordedShards map[string]uint32
+
+func (r recordedShards) FindRecordedShard(key string, _ uint32) (shard uint32, found bool) {
+	shard, found = r[key]
+	return shard, found
+}
+
+func (recordedShards) FindGroup(string, uint32) uint64 { return 0 }
+
+func TestReadAsksTheLocalReplicasOfItsDirectories(t *testing.T) {
+	const group, otherGroup, formerGroup = 7, 8, 9
+	for _, c := range []struct {
+		name              string
+		recorded          recordedShards
+		keys              []string
+		locations         []uint32
+		expectedCallCount int
+	}{
+		{"one group", recordedShards{"a": group, "b": group}, []string{"a", "b"}, []uint32{0, 0}, 1},
+		{"one recorded key", recordedShards{"b": group}, []string{"a", "b"}, []uint32{0, 0}, 1},
+		{"two groups", recordedShards{"a": group, "b": group, "c": otherGroup}, []string{"a", "b", "c"}, []uint32{0, 0, 0}, 2},
+		{"an outdated hint", recordedShards{"a": group}, []string{"a"}, []uint32{wire.EncodeLocation(formerGroup)}, 2},
+		{"an outdated record", recordedShards{"a": formerGroup}, []string{"a"}, []uint32{0}, 3},
+		{"an outdated hint and record", recordedShards{"a": otherGroup}, []string{"a"}, []uint32{wire.EncodeLocation(formerGroup)}, 4},
+	} {
+		leaders := startReadLeaders(map[string]uint32{"a": group, "b": group, "c": otherGroup})
+		leaders.frontend.SetLocalReplicas(c.recorded)
+		if callCount := leaders.readKeys(t, c.locations, c.keys...); callCount != c.expectedCallCount {
 			t.Errorf("a read with %s made %d calls, expected %d", c.name, callCount, c.expectedCallCount)
 		}
 	}

@@ -106,6 +106,7 @@ func New(config Config, env Environment) (*Node, error) {
 		LiveStarvationTimeout: limits.LiveStarvationTimeout, MovesPerSecond: limits.MovesPerSecond,
 	})
 	n.frontend.SetAsyncRunner(n.env.RunAsync)
+	n.frontend.SetLocalReplicas(n.shards)
 	n.startFeed()
 	n.layoutDigest = computeLayoutDigest(config.Layout)
 	return n, n.loadCheckpoint()

@@ -1,9 +1,11 @@
 package participant
 
 import (
+	"cmp"
 	"sync/atomic"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/storage"
 )
@@ -84,7 +86,8 @@ func (h *Host) ReadConcurrently(shard uint32, key string, keyHash, minVersion ui
 	if partition == nil {
 		return false
 	}
-	body := mustDecodeBody(partition.CopyConcurrently(memory, storage.Bodies, key, keyHash))
+	var body Body
+	partition.VisitConcurrently(storage.Bodies, key, keyHash, func(value []byte) { body = mustDecodeBody(memory.Clone(value)) })
 	if body.isAbsent() || body.Version < minVersion {
 		return false
 	}
@@ -93,6 +96,32 @@ func (h *Host) ReadConcurrently(shard uint32, key string, keyHash, minVersion ui
 		item.Location = wire.EncodeLocation(shard)
 	}
 	return true
+}
+
+// FindRecordedShard returns the shard of key's object, if this server's replica of its directory has cached the body or the forwarding
+// record. The executors may be running. The result is a hint: a follower applies late.
+func (h *Host) FindRecordedShard(key string, directory uint32) (shard uint32, found bool) {
+	if s := h.shards[directory]; s != nil {
+		s.partition.VisitConcurrently(storage.Bodies, key, keyspace.HashKey(key), func(value []byte) {
+			shard, found = wire.DecodeLocation(mustDecodeBody(value).ForwardedTo, directory), true
+		})
+	}
+	return shard, found
+}
+
+// FindGroup returns the group that others take to join the object with key, or 0 unless this server's replica of shard has cached
+// it. It is a hint like FindRecordedShard.
+func (h *Host) FindGroup(key string, shard uint32) (group uint64) {
+	if s := h.shards[shard]; s != nil {
+		s.partition.VisitConcurrently(storage.Bodies, key, keyspace.HashKey(key), func(value []byte) {
+			if body := mustDecodeBody(value); !body.isAbsent() {
+				var placement wire.Placement
+				wire.MustDecode(body.Placement, &placement)
+				group = cmp.Or(placement.Group, keyspace.GetImplicitGroup(key))
+			}
+		})
+	}
+	return group
 }
 
 // recentAborts is a direct-mapped table of the nonces that this server's leaders have aborted without a vote.
