@@ -73,6 +73,7 @@ func (i *instance) eraseOldValues() error {
 // runOnLog calls task between two syncs, after any truncation that is due. Its error stops the instance.
 func (i *instance) runOnLog(task func(*wal.Log) error) error {
 	return i.waitForCallback(func(done func()) {
+		i.acquireIO()
 		i.logWriter.task = func() error {
 			err := task(i.logWriter.log)
 			if err == nil {

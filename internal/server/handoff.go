@@ -26,6 +26,9 @@ func (m *handoffMonitor) recordRequest() { m.requestedCount.Add(1) }
 
 func (m *handoffMonitor) recordStart() { m.startedCount.Add(1) }
 
+// isPending reports whether such a goroutine has yet to start.
+func (m *handoffMonitor) isPending() bool { return m.startedCount.Load() < m.requestedCount.Load() }
+
 // yieldIfOverdue runs on the event loop, and returns when it has to run again.
 func (m *handoffMonitor) yieldIfOverdue(now time.Duration) (deadline time.Duration) {
 	isWaiting := m.startedCount.Load() < m.awaitedCount

@@ -18,22 +18,26 @@ const (
 	reservedThreadCount, maxHelperCount = 2, 3
 	// helperSpinTimeout covers the gaps between jobs. Waking a thread takes about as long as its job.
 	helperSpinTimeout = 2 * time.Millisecond
-	// helperYieldInterval bounds the time for which a spinning helper keeps a goroutine from its processor.
+	// helperYieldInterval bounds the time for which a spinning helper keeps a task of the event loop from its processor.
 	helperYieldInterval = 400 * time.Microsecond
+	// pollingHelperIndex is the helper that calls helperPool.poll.
+	pollingHelperIndex = 0
 	// minPreemptionTime is far more than one round of spinning takes.
 	minPreemptionTime = 100 * time.Microsecond
 )
 
-// helperPool runs the executors' tasks and the poller's jobs on goroutines beside the event loop. Each takes the next one that is
-// left, and so does the loop. A helper that is slow to wake therefore delays nothing.
+// helperPool runs the executors' tasks and the socket writes on goroutines beside the event loop. Each takes the next one that is
+// left, and so does the loop. A helper that is slow to wake therefore delays nothing. One also reads the sockets and starts the syncs.
 type helperPool struct {
-	poller     *transport.Poller
-	helpers    []helper
-	current    atomic.Pointer[taskGroup]
-	awakeCount atomic.Int32
+	poller   *transport.Poller
+	handoffs *handoffMonitor
+	poll     func() (hasWorked bool)
+	helpers  []helper
+	current  atomic.Pointer[taskGroup]
 }
 
 type helper struct {
+	isAwake                                  atomic.Bool // and not waiting for a processor of the runtime
 	needsWakeup                              atomic.Bool
 	wakeup                                   chan struct{}
 	_                                        cpu.CacheLinePad // the event loop reads needsWakeup for each job
@@ -48,8 +52,8 @@ type taskGroup struct {
 	unfinishedCount atomic.Int32
 }
 
-func newHelperPool(poller *transport.Poller, threadCount int) *helperPool {
-	p := &helperPool{poller: poller, helpers: make([]helper, min(max(threadCount-reservedThreadCount, 0), maxHelperCount))}
+func newHelperPool(poller *transport.Poller, handoffs *handoffMonitor, poll func() bool, threadCount int) *helperPool {
+	p := &helperPool{poller: poller, handoffs: handoffs, poll: poll, helpers: make([]helper, min(max(threadCount-reservedThreadCount, 0), maxHelperCount))}
 	for index := range p.helpers {
 		p.helpers[index].wakeup = make(chan struct{}, 1)
 	}
@@ -96,8 +100,12 @@ func (p *helperPool) wait() {
 
 // writeUntilHelperWakes runs on the event loop.
 func (p *helperPool) writeUntilHelperWakes() {
-	for p.awakeCount.Load() == 0 && p.poller.RunJob() {
+	for !p.isPolling() && p.poller.RunJob() {
 	}
+}
+
+func (p *helperPool) isPolling() bool {
+	return len(p.helpers) > 0 && p.helpers[pollingHelperIndex].isAwake.Load()
 }
 
 // runTask reports whether a task was left. It searches from first, so that an executor tends to stay on one thread.
@@ -113,9 +121,13 @@ func (g *taskGroup) runTask(first int) bool {
 	return false
 }
 
-// runJob does a job of the poller, which is older than any task, or else a task. It reports whether there was one.
+// runJob does one of each kind of job, and reports whether there was any. The event loop waits for a task, so that is first.
 func (p *helperPool) runJob(helperIndex int) bool {
-	return p.poller.RunJob() || p.current.Load().runTask(1+helperIndex)
+	hasWorked := p.current.Load().runTask(1 + helperIndex)
+	if helperIndex == pollingHelperIndex && p.poll() {
+		hasWorked = true
+	}
+	return p.poller.RunJob() || hasWorked
 }
 
 func (p *helperPool) serve(ctx context.Context, helperIndex int) {
@@ -134,15 +146,21 @@ func (p *helperPool) serve(ctx context.Context, helperIndex int) {
 	}
 }
 
-// runJobsUntilIdle yields between jobs, so the runtime never has to preempt it within one.
+// runJobsUntilIdle yields its processor only to a goroutine that waits for one. Each yield wakes another thread, which can
+// take the core of an event loop.
 func (p *helperPool) runJobsUntilIdle(helperIndex int) {
-	for workedAt := time.Now(); time.Since(workedAt) < helperSpinTimeout; runtime.Gosched() {
-		p.awakeCount.Add(1)
+	h := &p.helpers[helperIndex]
+	for workedAt := time.Now(); time.Since(workedAt) < helperSpinTimeout; {
+		h.isAwake.Store(true)
 		if p.runJobsFor(helperYieldInterval, helperIndex) {
 			workedAt = time.Now()
 		}
-		p.awakeCount.Add(-1)
+		if p.handoffs.isPending() {
+			h.isAwake.Store(false)
+			runtime.Gosched()
+		}
 	}
+	h.isAwake.Store(false)
 }
 
 // runJobsFor reports whether there was a job. After interval it returns as soon as there is none.
@@ -151,7 +169,9 @@ func (p *helperPool) runJobsFor(interval time.Duration, helperIndex int) bool {
 	origin, hasWorked := time.Now(), false
 	for now := time.Duration(0); now < interval || hasWorked && now < 10*interval; {
 		start := now
-		hasWorked = p.runJob(helperIndex)
+		if hasWorked = p.runJob(helperIndex); !hasWorked {
+			transport.YieldCore()
+		}
 		now = time.Since(origin)
 		switch {
 		case hasWorked:

@@ -44,6 +44,7 @@ type instance struct {
 	mesh      *transport.Mesh
 
 	poller       *transport.Poller
+	io           ioLock
 	peerEvents   *queue[event] // also completions and calls
 	clientEvents *queue[event]
 
@@ -87,7 +88,7 @@ func newInstance(ctx context.Context, server *Server) (*instance, error) {
 		}
 	})
 	i.workers = &workerPool{tasks: &i.tasks, handoffs: &i.handoffs, limit: workerCount}
-	i.helpers = newHelperPool(poller, runtime.GOMAXPROCS(0))
+	i.helpers = newHelperPool(poller, &i.handoffs, i.pollForLoop, runtime.GOMAXPROCS(0))
 	i.parallelism = parallelismMonitor{helperCount: len(i.helpers.helpers), readIdleTime: readIdleTime, takeHelperTimes: i.helpers.takeTimes}
 	i.logWriter = newLogWriter(server.metrics, &i.handoffs, poller.Wake)
 	return i, nil
@@ -105,11 +106,11 @@ func (i *instance) start() error {
 		Options:           server.getPeerOptions(),
 		Logger:            server.logger,
 		Poller:            i.poller,
-		HandlePolledBatch: func(from uint32, batch *wire.PeerBatch) { i.node.HandlePeerBatch(from, batch) },
+		HandlePolledBatch: i.receivePolledBatch,
 		HandleBatch:       i.receivePeerBatch,
 		HandleReset:       func(peer uint32) { i.peerEvents.pushBlocking(event{source: peer}, eventOverheadBytes) },
 
-		HandlePolledProgress: func(from uint32) { i.node.HandleLinkProgress(from) },
+		HandlePolledProgress: i.receivePolledProgress,
 	})
 	if err := checkMembership(identity.layout, identity.server, identity.name); err != nil {
 		return err
@@ -287,12 +288,12 @@ func (i *instance) GetClientQueueBytes(client uint32) int {
 func (i *instance) AppendLog(batch *wire.LogBatch) {
 	// The sync starts after the flush's sends, because the other acceptors' syncs end later than this one.
 	if i.ctx.Err() == nil {
-		i.logWriter.batches = append(i.logWriter.batches, batch)
+		i.logWriter.appended.push(batch)
 	}
 }
 
 // TruncateLog implements node.Environment.
-func (i *instance) TruncateLog(sequence uint64) { i.logWriter.truncatedSequence = sequence }
+func (i *instance) TruncateLog(sequence uint64) { i.logWriter.truncatedSequence.Store(sequence) }
 
 // RunAsync implements node.Environment.
 func (i *instance) RunAsync(work func() error, done func()) {

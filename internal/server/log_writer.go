@@ -13,7 +13,7 @@ import (
 const syncMarkInterval = 100 * time.Millisecond
 
 // logWriter is the group commit: one sync covers all batches that arrived during the previous one.
-// The event loop starts each sync itself and later polls for its end. It delegates the steps that
+// The holder of the ioLock starts each sync itself and later polls for its end. It delegates the steps that
 // would block to a goroutine (journal/single-client-latency.md).
 type logWriter struct {
 	metrics        *metrics
@@ -23,19 +23,25 @@ type logWriter struct {
 	syncedSequence atomic.Uint64
 	isDelegated    atomic.Bool
 
-	// The goroutine uses these while isDelegated, and otherwise the event loop does.
+	// appended has the batches that are not yet given to log. node.Limits.UnsyncedLogBytes bounds them.
+	appended          *queue[*wire.LogBatch]
+	truncatedSequence atomic.Uint64 // 0 unless a truncation is due
+
+	// The goroutine uses these while isDelegated, and otherwise the holder of the ioLock does.
 	log           *wal.Log
 	syncStartTime time.Time
 
-	// Only the event loop uses these.
-	batches           []*wire.LogBatch // not yet given to log; bounded by node.Limits.UnsyncedLogBytes
-	truncatedSequence uint64           // 0 unless a truncation is due
-	task              func() error     // nil unless an operation on log is due
-	needsMark         bool
+	// Only the holder of the ioLock uses these.
+	batches   []*wire.LogBatch // the last that were taken from appended
+	task      func() error     // nil unless an operation on log is due
+	needsMark bool
 }
 
 func newLogWriter(metrics *metrics, handoffs *handoffMonitor, wakeLoop func()) *logWriter {
-	return &logWriter{metrics: metrics, handoffs: handoffs, wakeLoop: wakeLoop, jobs: make(chan func() error, 1)}
+	return &logWriter{
+		metrics: metrics, handoffs: handoffs, wakeLoop: wakeLoop, jobs: make(chan func() error, 1),
+		appended: newQueue[*wire.LogBatch](0, func() {}),
+	}
 }
 
 // isBusy reports whether an operation is in progress. Its end wakes the event loop.
@@ -43,10 +49,11 @@ func (w *logWriter) isBusy() bool { return w.isDelegated.Load() || w.log.IsSyncP
 
 // canSync reports whether startSync may be called, and has something to sync.
 func (w *logWriter) canSync() bool {
-	return !w.isBusy() && (len(w.batches) > 0 || w.log.GetSyncedSequence() < w.log.GetLastSequence())
+	return !w.isBusy() && (!w.appended.isEmpty() || w.log.GetSyncedSequence() < w.log.GetLastSequence())
 }
 
 func (w *logWriter) startSync() (err error) {
+	w.batches = w.appended.take(w.batches)
 	remaining := w.batches
 	w.syncStartTime, w.needsMark = time.Now(), true
 	if err := w.truncate(); err != nil {
@@ -59,8 +66,6 @@ func (w *logWriter) startSync() (err error) {
 		}
 	}
 	if w.log.IsSyncPending() {
-		clear(w.batches)
-		w.batches = w.batches[:0]
 		return nil
 	}
 	w.batches = nil
@@ -68,7 +73,7 @@ func (w *logWriter) startSync() (err error) {
 	return nil
 }
 
-// pollSync updates syncedSequence if the sync that the event loop has started has ended.
+// pollSync updates syncedSequence if the sync that startSync has started has ended.
 func (w *logWriter) pollSync() error {
 	if w.isDelegated.Load() {
 		return nil
@@ -87,11 +92,10 @@ func (w *logWriter) publishSync() {
 
 // truncate must not be called while the log is busy.
 func (w *logWriter) truncate() error {
-	sequence := w.truncatedSequence
+	sequence := w.truncatedSequence.Swap(0)
 	if sequence == 0 {
 		return nil
 	}
-	w.truncatedSequence = 0
 	return w.log.Truncate(sequence)
 }
 

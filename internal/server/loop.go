@@ -18,11 +18,12 @@ const (
 
 // event is an input of the node: a call, a peer's batch, a client's requests, or else a link reset.
 type event struct {
-	call     func()
-	source   uint32 // a server
-	batch    *wire.PeerBatch
-	session  *session
-	requests *wire.RequestFrame
+	call      func()
+	source    uint32 // a server
+	batch     *wire.PeerBatch
+	ownsBatch bool // batch is from wire.PeerBatch.TakeOver
+	session   *session
+	requests  *wire.RequestFrame
 }
 
 func (i *instance) getMonotonicTime() time.Duration { return time.Since(i.startTime) + time.Second }
@@ -56,30 +57,44 @@ func (i *instance) call(ctx context.Context, function func()) bool {
 // by themselves when the server is busy. The pacer makes them grow when its machine is.
 func (i *instance) runEventLoop() error {
 	defer i.poller.Close()
+	defer i.acquireIO() // no helper may use the poller or the log afterwards
 	var events []event
 	var start, periodicTick time.Duration
 	for {
 		now := i.getMonotonicTime()
 		nextTick := max(periodicTick, i.node.GetEarliestTickTime())
 		deadline := min(nextTick, max(i.handoffs.yieldIfOverdue(now), start+i.pacer.interval))
-		i.poller.SetIdle(i.node.IsIdle())
-		i.poller.SetBusyPolling(i.server.config.BusyPoll && i.pacer.interval == 0)
 		i.poller.SetQueueing(i.parallelism.shouldUseHelpers())
-		i.poller.Wait(start+i.pacer.interval-now, deadline-now)
+		i.waitForInput(start+i.pacer.interval, deadline)
 		if i.ctx.Err() != nil {
 			return nil
 		}
 		start = i.getMonotonicTime()
 		i.node.SetTime(start)
+		isTickDue := start+paceInterval >= nextTick // a slightly early tick saves a wake-up
+		if isTickDue && !i.io.isHeldByLoop {
+			// A helper that stalls must not make the peers look silent.
+			i.acquireIO()
+			i.poller.Wait(0, 0)
+		}
 		events = i.handleInputs(events)
-		if start+paceInterval >= nextTick { // a slightly early tick saves a wake-up
+		if isTickDue {
+			i.stopOnError(i.logWriter.maintainIdleLog())
+		}
+		if i.canDelegateIO() {
+			i.io.release()
+		}
+		if isTickDue {
 			periodicTick = max(periodicTick, start-node.TickInterval/2) + node.TickInterval
 			i.runTick()
 		}
 		i.calls.exchangeWithWorker()
 		i.node.EmitOutput()
 		i.helpers.writeUntilHelperWakes()
-		i.startSync()
+		if i.io.isHeldByLoop || !i.canDelegateIO() {
+			i.acquireIO()
+			i.startSync()
+		}
 		if i.node.FinishFlush() {
 			i.poller.Wake()
 		}
@@ -91,15 +106,35 @@ func (i *instance) runEventLoop() error {
 	}
 }
 
+// waitForInput returns when there is input or at deadline, but not before pauseEnd unless deadline is.
+func (i *instance) waitForInput(pauseEnd, deadline time.Duration) {
+	if i.canDelegateIO() {
+		i.io.release()
+		i.poller.WaitActively(func() bool { return !i.helpers.isPolling() || i.getMonotonicTime() >= deadline })
+		return
+	}
+	if !i.io.isHeldByLoop {
+		i.acquireIO()
+		i.startSync() // that the helper has left
+	}
+	i.poller.SetIdle(i.node.IsIdle())
+	i.poller.SetBusyPolling(i.server.config.BusyPoll && i.pacer.interval == 0)
+	now := i.getMonotonicTime()
+	i.poller.Wait(pauseEnd-now, deadline-now)
+}
+
 // handleInputs returns buffer for the next call.
 func (i *instance) handleInputs(buffer []event) []event {
-	// A connection's queued reset or first batch precedes its polled batches.
+	// A connection's queued reset or earlier batches precede its polled batches.
+	mayDeliver := i.io.isHeldByLoop
 	buffer = i.peerEvents.take(buffer)
 	i.handleEvents(buffer)
-	i.isDelivering.Store(true)
-	i.poller.Deliver()
-	i.isDelivering.Store(false)
-	i.stopOnError(i.logWriter.pollSync()) // after Deliver, which consumes the sync's wake-up
+	if mayDeliver {
+		i.isDelivering.Store(true)
+		i.poller.Deliver()
+		i.isDelivering.Store(false)
+		i.stopOnError(i.logWriter.pollSync()) // after Deliver, which consumes the sync's wake-up
+	}
 	if sequence := i.logWriter.syncedSequence.Load(); sequence > i.syncedSequence {
 		i.syncedSequence = sequence
 		i.node.HandleLogSynced(sequence)
@@ -109,9 +144,12 @@ func (i *instance) handleInputs(buffer []event) []event {
 	return buffer
 }
 
-// startSync keeps one sync in flight while there is something to sync.
+// startSync keeps one sync in flight while there is something to sync. The caller holds the ioLock.
 func (i *instance) startSync() {
-	i.stopOnError(i.logWriter.pollSync())
+	sequence := i.logWriter.syncedSequence.Load()
+	if i.stopOnError(i.logWriter.pollSync()); i.logWriter.syncedSequence.Load() != sequence {
+		i.poller.Wake() // a helper may have consumed the sync's own wake-up
+	}
 	if i.logWriter.canSync() {
 		i.stopOnError(i.logWriter.startSync())
 	}
@@ -123,15 +161,16 @@ func (i *instance) runTick() {
 	i.node.SetReadDelay(i.store.MeasureReadDelay(i.getMonotonicTime()))
 	i.node.Tick()
 	i.logHealth()
-	i.stopOnError(i.logWriter.maintainIdleLog())
 	i.isUnhealthySessionServer.Store(i.node.IsUnhealthySessionServer() || i.isDraining.Load())
 	if i.node.IsIdle() {
 		i.pacer.reset()
 	} else {
 		i.pacer.endTick(i.node.CountHotTurns())
 		// A busy loop never parks. The runtime would take it for a goroutine that has to be preempted, and its
-		// monitor thread would then poll every 20 us.
-		runtime.Gosched()
+		// monitor thread would then poll every 20 us. Beside helpers that costs less than the threads that a yield wakes.
+		if !i.canDelegateIO() {
+			runtime.Gosched()
+		}
 		i.pacer.beginTick(i.getMonotonicTime())
 	}
 	i.server.metrics.paceMicroseconds.Store(uint64(i.pacer.interval.Microseconds()))
@@ -141,7 +180,9 @@ func (i *instance) handleEvents(events []event) {
 	for _, next := range events {
 		switch {
 		case next.batch != nil:
-			i.node.HandlePeerBatch(next.source, next.batch)
+			if i.node.HandlePeerBatch(next.source, next.batch); next.ownsBatch {
+				next.batch.Release()
+			}
 		case next.requests != nil && next.session.isEvicted:
 		case next.requests != nil:
 			next.session.requestCount += len(next.requests.Requests)

@@ -1,6 +1,9 @@
 package server
 
-import "sync"
+import (
+	"sync"
+	"sync/atomic"
+)
 
 // queue hands items from any number of goroutines to one consumer, which takes many at a time. Each
 // item has a weight, and the queue is full while the weights add up to its limit.
@@ -11,7 +14,8 @@ type queue[T any] struct {
 	mutex    sync.Mutex
 	hasSpace sync.Cond
 	items    []T
-	weight   int
+	weight   atomic.Int64 // this and hasItems are also read without mutex
+	hasItems atomic.Bool
 	isClosed bool
 }
 
@@ -22,15 +26,22 @@ func newQueue[T any](limit int, wake func()) *queue[T] {
 }
 
 // push adds an item whose number something else bounds, even if the queue is full.
-func (q *queue[T]) push(item T) {
+func (q *queue[T]) push(item T) { q.pushWeighted(item, 0) }
+
+// pushWeighted is push for a producer that watches getWeight.
+func (q *queue[T]) pushWeighted(item T, weight int) {
 	q.mutex.Lock()
-	q.appendAndUnlock(item, 0)
+	q.appendAndUnlock(item, weight)
 }
+
+func (q *queue[T]) getWeight() int { return int(q.weight.Load()) }
+
+func (q *queue[T]) isEmpty() bool { return !q.hasItems.Load() }
 
 // pushUnlessFull reports whether it added item.
 func (q *queue[T]) pushUnlessFull(item T, weight int) bool {
 	q.mutex.Lock()
-	if q.weight >= q.limit {
+	if q.getWeight() >= q.limit {
 		q.mutex.Unlock()
 		return false
 	}
@@ -41,7 +52,7 @@ func (q *queue[T]) pushUnlessFull(item T, weight int) bool {
 // pushBlocking waits while the queue is full and open.
 func (q *queue[T]) pushBlocking(item T, weight int) {
 	q.mutex.Lock()
-	for q.weight >= q.limit && !q.isClosed {
+	for q.getWeight() >= q.limit && !q.isClosed {
 		q.hasSpace.Wait()
 	}
 	q.appendAndUnlock(item, weight)
@@ -50,7 +61,9 @@ func (q *queue[T]) pushBlocking(item T, weight int) {
 func (q *queue[T]) appendAndUnlock(item T, weight int) {
 	wasEmpty := len(q.items) == 0
 	if !q.isClosed {
-		q.items, q.weight = append(q.items, item), q.weight+weight
+		q.items = append(q.items, item)
+		q.weight.Add(int64(weight))
+		q.hasItems.Store(true)
 	}
 	q.mutex.Unlock()
 	if wasEmpty {
@@ -60,13 +73,17 @@ func (q *queue[T]) appendAndUnlock(item T, weight int) {
 
 // take removes and returns all items. It keeps buffer, the result of an earlier call, for the next ones.
 func (q *queue[T]) take(buffer []T) []T {
-	clear(buffer)
+	if clear(buffer); q.isEmpty() {
+		return buffer[:0]
+	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.weight >= q.limit {
+	if q.getWeight() >= q.limit {
 		q.hasSpace.Broadcast()
 	}
-	buffer, q.items, q.weight = q.items, buffer[:0], 0
+	buffer, q.items = q.items, buffer[:0]
+	q.weight.Store(0)
+	q.hasItems.Store(false)
 	return buffer
 }
 
@@ -74,7 +91,9 @@ func (q *queue[T]) take(buffer []T) []T {
 func (q *queue[T]) close() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.isClosed, q.items, q.weight = true, nil, 0
+	q.isClosed, q.items = true, nil
+	q.weight.Store(0)
+	q.hasItems.Store(false)
 	q.hasSpace.Broadcast()
 }
 

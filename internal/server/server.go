@@ -6,7 +6,7 @@
 // store, log, peer connections and sessions. Damage that cannot be confined to some replicas replaces
 // the instance by an empty one.
 //
-// One goroutine, the event loop, owns the node, and reads and writes the sockets. Everything that
+// One goroutine, the event loop, owns the node, and reads and writes the sockets unless helpers do. Everything that
 // blocks or takes long is elsewhere: handshakes, large and administrative requests, the log writer
 // and a worker pool for the store.
 package server

@@ -87,7 +87,7 @@ func (s *session) run(ctx context.Context) error {
 	}
 }
 
-// handlePayload runs on the event loop, or on a helper that the loop waits for. It leaves a frame that is large, undecodable or administrative
+// handlePayload runs on the holder of the ioLock. It leaves a frame that is large, undecodable or administrative
 // to the session's goroutine.
 func (s *session) handlePayload(ctx context.Context, payload []byte, shardCount uint32) (isHandled bool) {
 	if len(payload) > maxPolledFrameBytes {

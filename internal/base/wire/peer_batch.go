@@ -1,6 +1,12 @@
 package wire
 
-import "google.golang.org/protobuf/encoding/protowire"
+import (
+	"sync"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
+)
 
 const peerBatchMessagesField = 11
 
@@ -22,4 +28,22 @@ func (b *PeerBatch) DecodeBorrowed(payload []byte) error {
 		rest = rest[length:]
 	}
 	return b.UnmarshalVTUnsafe(payload)
+}
+
+var peerBatches = sync.Pool{New: func() any { return new(PeerBatch) }}
+
+// TakeOver returns a batch with the fields of b, which is from DecodeBorrowed, and a copy of its Messages. The caller owns that
+// until it calls Release.
+func (b *PeerBatch) TakeOver() *PeerBatch {
+	owned := peerBatches.Get().(*PeerBatch) //nolint:forcetypeassert // the pool has one type
+	messages := append(owned.Messages, b.Messages...)
+	assign(owned, b)
+	owned.Messages = messages
+	return owned
+}
+
+// Release ends the use of a result of TakeOver, and of its Messages.
+func (b *PeerBatch) Release() {
+	*b = PeerBatch{Messages: buffer.Reset(b.Messages)}
+	peerBatches.Put(b)
 }

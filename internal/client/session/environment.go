@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -9,8 +10,9 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/client/connpool"
 )
 
-// A process is busy while busyWaitingCount of its calls wait for a response.
-const busyWaitingCount = 32
+// A process is busy while busyWaitingCount of its calls wait for a response. With fewer, it has a processor to spare, and
+// deferring a write would only delay it.
+var busyWaitingCount = int64(32 * runtime.GOMAXPROCS(0))
 
 // All sessions share these, as they share the scheduler and the processors' caches.
 var (

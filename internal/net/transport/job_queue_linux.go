@@ -7,10 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
+	"golang.org/x/sys/unix"
 )
 
-// jobs are the system calls, with their encryption, checksums and decoding, that any thread may take off the event loop.
+// jobs are the socket writes, with their encryption, that any thread may take off the event loop.
 type jobs struct {
 	isQueueing atomic.Bool
 	handleJob  func()
@@ -18,10 +18,6 @@ type jobs struct {
 	// Frames that a connection gets while it waits in writes share one write.
 	writes            connQueue
 	overdueWriteCount uint64 // writes.addedCount at the last Wait; only the loop uses it
-
-	// reads is empty, and all of them have finished, except during Deliver.
-	reads             connQueue
-	finishedReadCount atomic.Uint64
 }
 
 // connQueue is safe for concurrent use.
@@ -75,19 +71,16 @@ func (q *connQueue) take() *polledConn {
 // SetJobHandler precedes SetQueueing. Any goroutine calls handle after it has queued a job.
 func (p *Poller) SetJobHandler(handle func()) { p.jobs.handleJob = handle }
 
-// SetQueueing makes Conn.Send queue its write, and Deliver the reads of clients' connections, for RunJob. The event loop does the
-// jobs that no other thread takes: reads within Deliver, and writes before it sleeps or in the second Wait.
+// SetQueueing makes Conn.Send queue its write for RunJob. The event loop does those that no other thread takes, before it sleeps
+// or in its second wait.
 func (p *Poller) SetQueueing(isQueueing bool) {
 	if p.jobs.isQueueing.Load() != isQueueing { // a store would take the cache line from the other threads
 		p.jobs.isQueueing.Store(isQueueing)
 	}
 }
 
-// RunJob does a queued read, which Deliver waits for, or else the oldest queued write. It reports whether there was one. Any
-// goroutine may call it.
-func (p *Poller) RunJob() bool { return p.runRead() || p.runWrite() }
-
-func (p *Poller) runWrite() bool {
+// RunJob does the oldest queued write, and reports whether there was one. Any goroutine may call it.
+func (p *Poller) RunJob() bool {
 	conn := p.jobs.writes.take()
 	if conn != nil {
 		conn.writeQueuedOutput()
@@ -95,34 +88,35 @@ func (p *Poller) runWrite() bool {
 	return conn != nil
 }
 
-func (p *Poller) runRead() bool {
-	conn := p.jobs.reads.take()
-	if conn != nil {
-		scratch := buffer.Get(maxReadBufferBytes)
-		conn.receiveInput(scratch[:maxReadBufferBytes])
-		buffer.Put(scratch)
-		p.jobs.finishedReadCount.Add(1)
-	}
-	return conn != nil
+// WaitActively replaces Wait while another thread calls Poll. It returns after Wake, or once isOver reports true.
+func (p *Poller) WaitActively(isOver func() bool) {
+	p.runOverdueWrites()
+	p.RunJobsUntil(func() bool { return p.isWoken.Load() || isOver() })
+	p.isWoken.Store(false)
 }
 
-func (p *Poller) finishReads() {
-	p.RunJobsUntil(func() bool { return p.jobs.finishedReadCount.Load() == p.jobs.reads.addedCount.Load() })
-}
-
-// RunJobsUntil makes the event loop wait for work that other threads have begun. It does not sleep, because it would wake late.
+// RunJobsUntil makes the event loop wait for other threads. It does not sleep, because it would wake late.
 func (p *Poller) RunJobsUntil(isDone func() bool) {
-	// After spinTimeout, another goroutine has probably preempted that work, which can then have this processor.
-	const spinTimeout = 300 * time.Microsecond
+	// After coreTimeout the awaited thread may be waiting for this core, and after processorTimeout its goroutine for this processor.
+	const coreTimeout, processorTimeout = 30 * time.Microsecond, 2 * time.Millisecond
 	for start := getMonotonicTime(); !isDone(); {
-		if !p.RunJob() && getMonotonicTime()-start > spinTimeout {
+		if p.RunJob() {
+			continue
+		}
+		if elapsed := getMonotonicTime() - start; elapsed > processorTimeout {
 			runtime.Gosched()
+		} else if elapsed > coreTimeout {
+			YieldCore()
 		}
 	}
 }
 
+// YieldCore lets a thread run that the kernel has queued behind the calling one. A thread that spins without this call delays
+// such a thread by a time slice of several milliseconds.
+func YieldCore() { _, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) } // cannot fail
+
 func (p *Poller) runOverdueWrites() {
-	for p.jobs.writes.takenCount.Load() < p.jobs.overdueWriteCount && p.runWrite() {
+	for p.jobs.writes.takenCount.Load() < p.jobs.overdueWriteCount && p.RunJob() {
 	}
 	p.jobs.overdueWriteCount = p.jobs.writes.addedCount.Load()
 }

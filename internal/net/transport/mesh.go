@@ -41,7 +41,7 @@ type MeshConfig struct {
 	// HandlePolledBatch, which borrows batch and batch.Messages, and may keep the other fields.
 	Poller            *Poller
 	HandlePolledBatch func(from uint32, batch *wire.PeerBatch)
-	// HandlePolledProgress, unless nil, is called by Poller.Deliver when a part of a frame has arrived.
+	// HandlePolledProgress, unless nil, is called by Poller.Deliver or Poll when a part of a frame has arrived.
 	HandlePolledProgress func(from uint32)
 }
 

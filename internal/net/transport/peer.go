@@ -246,7 +246,6 @@ func (p *peer) adoptLocked(conn *Conn, binaryVersion uint32, welcome *wire.Welco
 	if poller := p.mesh.config.Poller; poller != nil {
 		conn.Attach(poller, p.newPayloadHandler())
 		if polled := conn.polled.Load(); polled != nil {
-			polled.bindToLoop()
 			polled.setProgressHandler(p.reportProgress)
 		}
 	}

@@ -23,18 +23,17 @@ type polledConn struct {
 	// isReceiving is true while Receive waits, and the poller therefore delivers frames.
 	isReceiving atomic.Bool
 
-	// Only the poller uses these, or a job that it waits for.
-	isBoundToLoop bool // handle and handleProgress must run on the event loop
-	hasBacklog    bool // the socket had more input than the last read took
-	splitter      frameSplitter
-	frameTimer    *time.Timer
-	inbox         []receivedFrame // read and not yet delivered
-	inboxBytes    int
-	isAtEnd       bool // the inbox ends with an error
-	isStarted     bool
-	hasProgress   bool // a part of a frame has arrived since the last deliverInput
-	mayDeliver    bool // isReceiving as of the last Poller.Wait
-	isPending     bool // in poller.pending
+	// Only the poller uses these.
+	hasBacklog  bool // the socket had more input than the last read took
+	splitter    frameSplitter
+	frameTimer  *time.Timer
+	inbox       []receivedFrame // read and not yet delivered
+	inboxBytes  int
+	isAtEnd     bool // the inbox ends with an error
+	isStarted   bool
+	hasProgress bool // a part of a frame has arrived since the last deliverInput
+	mayDeliver  bool // isReceiving as of the last Poller.Wait
+	isPending   bool // in poller.pending
 
 	mutex       sync.Mutex
 	output      *[]byte // encoded frames, or nil
@@ -241,9 +240,6 @@ func (p *polledConn) receiveInput(scratch []byte) {
 	p.hasBacklog = !p.readInput(scratch, true)
 	p.deliverInput()
 }
-
-// bindToLoop must precede the first Receive.
-func (p *polledConn) bindToLoop() { p.isBoundToLoop = true }
 
 // readInput reads the socket into scratch. It delivers the frames that are due if isDelivering, and copies the others to the
 // inbox. It returns false if the socket has more.

@@ -23,7 +23,7 @@ const (
 
 // Poller lets an event loop read and write its connections itself, so that a frame passes through no
 // other goroutine (journal/io-path.md). The loop calls Wait and Deliver in turn, and Close at the end.
-// Any goroutine may call Wake and Conn.Attach.
+// Any goroutine may call Wake and Conn.Attach. While another thread calls Poll, the loop calls WaitActively instead.
 type Poller struct {
 	epoll, wakeup int
 	isWoken       atomic.Bool // Wake has been called since the last Wait
@@ -31,7 +31,7 @@ type Poller struct {
 	isSleeping    atomic.Bool // Wake has to write to wakeup
 	jobs          jobs
 
-	// Only the loop uses these.
+	// Only the loop uses these, or Poll.
 	parker        *parker
 	isIdle        bool
 	isBusyPolling bool
@@ -210,7 +210,7 @@ func (p *Poller) Wait(pause, timeout time.Duration) {
 		outputTime, inputTime := p.writePending()
 		now = getMonotonicTime()
 		if now+timerSlack < pauseEnd {
-			if !p.runWrite() {
+			if !p.RunJob() {
 				sleepOn(nil, min(pauseEnd, outputTime)-now)
 			}
 			continue
@@ -230,7 +230,7 @@ func (p *Poller) Wait(pause, timeout time.Duration) {
 			p.takeRequests()
 			return
 		}
-		p.runWrite()
+		p.RunJob()
 	}
 }
 
@@ -271,27 +271,28 @@ func sleepOn(descriptors []unix.PollFd, timeout time.Duration) bool {
 
 // Deliver reads the connections that have input, and calls their handlers. A connection whose Receive
 // began after the last Wait is left for the next call.
-func (p *Poller) Deliver() {
+func (p *Poller) Deliver() { p.deliver(takeEvents(p.epoll, p.events[:])) }
+
+// Poll does the work of Wait and Deliver without waiting, and reports whether there was an event. Another thread may call it
+// for the event loop, while that is in neither of those.
+func (p *Poller) Poll() bool {
+	p.writePending()
 	events := takeEvents(p.epoll, p.events[:])
+	if slices.ContainsFunc(events, func(event unix.EpollEvent) bool { return event.Fd == wakeupKey }) {
+		p.Wake() // see GetWakeupDescriptor
+	}
+	p.deliver(events)
+	return len(events) > 0
+}
+
+func (p *Poller) deliver(events []unix.EpollEvent) {
 	p.hasBacklog = len(events) == len(p.events)
 	for _, conn := range p.pending {
 		conn.deliverInput()
 	}
 	readable := p.findReadable(events)
-	isQueueing := p.jobs.isQueueing.Load()
 	for _, conn := range readable {
-		if isQueueing && !conn.isBoundToLoop {
-			p.jobs.reads.add(conn)
-			p.jobs.handleJob()
-		}
-	}
-	for _, conn := range readable {
-		if !isQueueing || conn.isBoundToLoop {
-			conn.receiveInput(p.readBuffer)
-		}
-	}
-	p.finishReads()
-	for _, conn := range readable {
+		conn.receiveInput(p.readBuffer)
 		p.hasBacklog = p.hasBacklog || conn.hasBacklog
 		if len(conn.inbox) > 0 {
 			p.addPending(conn)

@@ -17,7 +17,6 @@ func (*polledConn) send(Message) error               { return nil }
 func (*polledConn) receiveDeclined() ([]byte, error) { return nil, nil }
 func (*polledConn) closeAfterOutput()                {}
 func (*polledConn) getQueuedBytes() int              { return 0 }
-func (*polledConn) bindToLoop()                      {}
 func (*polledConn) forget()                          {}
 func (*polledConn) setProgressHandler(func())        {}
 
@@ -62,8 +61,20 @@ func (*Poller) RunJobsUntil(isDone func() bool) {
 	}
 }
 
+// YieldCore yields to other goroutines.
+func YieldCore() { runtime.Gosched() }
+
 // SetBusyPolling does nothing.
 func (*Poller) SetBusyPolling(bool) {}
+
+// WaitActively returns after Wake, or once isOver reports true.
+func (p *Poller) WaitActively(isOver func() bool) {
+	p.RunJobsUntil(func() bool { return len(p.wakeup) > 0 || isOver() })
+	p.Wait(0, 0)
+}
+
+// Poll returns false.
+func (*Poller) Poll() bool { return false }
 
 // Deliver does nothing.
 func (*Poller) Deliver() {}
