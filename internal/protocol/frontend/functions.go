@@ -58,7 +58,7 @@ func (h *Frontend) routeFunctionCall(request *wire.CallRequest) (leader uint32, 
 	}
 	shard := request.Shard
 	if shard == h.locator.getShard(request.Key) { // a client without a hint names the directory shard
-		shard = h.locator.chooseShard(request.Key, 0, 0)
+		shard = h.locator.chooseShard(request.Key, h.locator.findLeadersLocation(request.Key), 0)
 	}
 	if shard != request.Shard && !request.IgnoresLocation {
 		return 0, wire.NewCallRedirect(request.Key, shard)

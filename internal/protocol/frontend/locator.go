@@ -66,6 +66,17 @@ func (lc *locator) findRecordedShard(key string) (shard uint32, found bool) {
 	return lc.replicas.FindRecordedShard(key, lc.getShard(key))
 }
 
+// findLeadersLocation returns the location of key if this server leads its directory and has cached the record, or else 0.
+func (lc *locator) findLeadersLocation(key string) uint32 {
+	if lc.routes.FindLeader(lc.getShard(key)) != lc.process.Server {
+		return 0
+	}
+	if shard, found := lc.findRecordedShard(key); found {
+		return wire.EncodeLocation(shard)
+	}
+	return 0
+}
+
 // addRecordedLocations replaces the guesses of a client's read by what this server's replicas of the directories know. A wrong
 // guess would cost two more round trips.
 func (lc *locator) addRecordedLocations(request *wire.ReadRequest) {
