@@ -108,7 +108,7 @@ func exportTransactions(page *wire.FeedPage, partition int) ([]CommittedTransact
 		}
 		transactions[i] = CommittedTransaction{
 			Cursor: strings.Clone(t.Cursor), Time: time.UnixMicro(t.WallTimeUs), Principal: strings.Clone(t.Principal), Changes: changes,
-			Partition: partition,
+			Annotation: strings.Clone(t.Annotation), Partition: partition,
 		}
 	}
 	return transactions, nil

@@ -22,6 +22,8 @@ type CommittedTransaction struct {
 	Time time.Time
 	// Principal names the credential that committed, or that called the function. It is "-" without TLS.
 	Principal string
+	// Annotation is the text of WithAnnotation. Only the principal vouches for it.
+	Annotation string
 	// Partition is the index of the partition whose changes it has, or 0 without partitions.
 	Partition int
 	// Changes has one element per object, in key order.

@@ -146,6 +146,11 @@ func WithMaxQueueDelay(delay time.Duration) TxOption {
 	return func(options *txn.Options) { options.MaxQueueDelay = max(delay, time.Millisecond) }
 }
 
+// WithAnnotation gives an Update or Call a text of up to 1,024 bytes, such as the end user, which the change feed shows with it.
+func WithAnnotation(annotation string) TxOption {
+	return func(options *txn.Options) { options.Annotation = annotation }
+}
+
 // WithIdempotencyKey makes an Update commit at most once for key. For 24 hours after a commit, an
 // Update with the same key, from any client with the same identity, returns nil without running its function. So it is
 // safe to repeat such an Update after a *PendingError or a crash. View ignores this option.

@@ -47,6 +47,7 @@ func Connect(context.Context, Config) (*Client, error) { return nil, errNoClient
 func WithMaxQueueDelay(time.Duration) TxOption         { return nil }
 func InBackground() TxOption                           { return nil }
 func LogSlowTransactions(any, time.Duration) Observer  { return nil }
+func WithAnnotation(string) TxOption                   { return nil }
 func WithName(string) TxOption                         { return nil }
 func WithStats(*Stats) TxOption                        { return nil }
 func WithIdempotencyKey(string) TxOption               { return nil }

@@ -26,7 +26,8 @@ type CommittedTransaction struct {
 	Cursor        string                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"` // the position just after it; cursors of one cluster sort as strings
 	Time          string                 `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`     // RFC 3339, on the clock of the server that received the commit
 	Principal     string                 `protobuf:"bytes,3,opt,name=principal,proto3" json:"principal,omitempty"`
-	Changes       []*Change              `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"` // in key order
+	Changes       []*Change              `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`       // in key order
+	Annotation    string                 `protobuf:"bytes,5,opt,name=annotation,proto3" json:"annotation,omitempty"` // as the principal has sent it with the commit or call
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -87,6 +88,13 @@ func (x *CommittedTransaction) GetChanges() []*Change {
 		return x.Changes
 	}
 	return nil
+}
+
+func (x *CommittedTransaction) GetAnnotation() string {
+	if x != nil {
+		return x.Annotation
+	}
+	return ""
 }
 
 // Change is what one transaction has done to one object, in the order of the fields.
@@ -1196,12 +1204,15 @@ var File_qgraph_v1_changes_proto protoreflect.FileDescriptor
 
 const file_qgraph_v1_changes_proto_rawDesc = "" +
 	"\n" +
-	"\x17qgraph/v1/changes.proto\x12\tqgraph.v1\x1a\x15qgraph/v1/graph.proto\"\x8d\x01\n" +
+	"\x17qgraph/v1/changes.proto\x12\tqgraph.v1\x1a\x15qgraph/v1/graph.proto\"\xad\x01\n" +
 	"\x14CommittedTransaction\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\tR\x04time\x12\x1c\n" +
 	"\tprincipal\x18\x03 \x01(\tR\tprincipal\x12+\n" +
-	"\achanges\x18\x04 \x03(\v2\x11.qgraph.v1.ChangeR\achanges\"\xc9\x01\n" +
+	"\achanges\x18\x04 \x03(\v2\x11.qgraph.v1.ChangeR\achanges\x12\x1e\n" +
+	"\n" +
+	"annotation\x18\x05 \x01(\tR\n" +
+	"annotation\"\xc9\x01\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\adeleted\x18\x02 \x01(\bR\adeleted\x12)\n" +

@@ -1095,6 +1095,7 @@ type CommitRequest struct {
 	// After that commit, a request with other conditions or operations fails with ALREADY_EXISTS.
 	IdempotencyKey string `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	Background     bool   `protobuf:"varint,4,opt,name=background,proto3" json:"background,omitempty"` // use only capacity that other transactions leave, apart from a small minimum
+	Annotation     string `protobuf:"bytes,5,opt,name=annotation,proto3" json:"annotation,omitempty"`  // up to 1,024 bytes that the change feed shows with the transaction, such as the end user
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1155,6 +1156,13 @@ func (x *CommitRequest) GetBackground() bool {
 		return x.Background
 	}
 	return false
+}
+
+func (x *CommitRequest) GetAnnotation() string {
+	if x != nil {
+		return x.Annotation
+	}
+	return ""
 }
 
 // Condition must hold at the moment of the commit.
@@ -2195,6 +2203,7 @@ type CallRequest struct {
 	Content        isCallRequest_Content `protobuf_oneof:"content"`
 	IdempotencyKey string                `protobuf:"bytes,5,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"` // as in CommitRequest
 	Background     bool                  `protobuf:"varint,6,opt,name=background,proto3" json:"background,omitempty"`                              // as in CommitRequest
+	Annotation     string                `protobuf:"bytes,7,opt,name=annotation,proto3" json:"annotation,omitempty"`                               // as in CommitRequest
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2280,6 +2289,13 @@ func (x *CallRequest) GetBackground() bool {
 		return x.Background
 	}
 	return false
+}
+
+func (x *CallRequest) GetAnnotation() string {
+	if x != nil {
+		return x.Annotation
+	}
+	return ""
 }
 
 type isCallRequest_Content interface {
@@ -3588,7 +3604,7 @@ const file_qgraph_v1_graph_proto_rawDesc = "" +
 	"\x06_depth\"]\n" +
 	"\x10TraverseResponse\x12+\n" +
 	"\aobjects\x18\x01 \x03(\v2\x11.qgraph.v1.ObjectR\aobjects\x12\x1c\n" +
-	"\ttruncated\x18\x02 \x01(\bR\ttruncated\"\xc4\x01\n" +
+	"\ttruncated\x18\x02 \x01(\bR\ttruncated\"\xe4\x01\n" +
 	"\rCommitRequest\x124\n" +
 	"\n" +
 	"conditions\x18\x01 \x03(\v2\x14.qgraph.v1.ConditionR\n" +
@@ -3599,7 +3615,10 @@ const file_qgraph_v1_graph_proto_rawDesc = "" +
 	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\x12\x1e\n" +
 	"\n" +
 	"background\x18\x04 \x01(\bR\n" +
-	"background\"\xf7\x01\n" +
+	"background\x12\x1e\n" +
+	"\n" +
+	"annotation\x18\x05 \x01(\tR\n" +
+	"annotation\"\xf7\x01\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1a\n" +
 	"\aversion\x18\x02 \x01(\tH\x00R\aversion\x12\x18\n" +
@@ -3665,7 +3684,7 @@ const file_qgraph_v1_graph_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\".\n" +
 	"\x0eCommitResponse\x12\x1c\n" +
-	"\tduplicate\x18\x01 \x01(\bR\tduplicate\"\xce\x01\n" +
+	"\tduplicate\x18\x01 \x01(\bR\tduplicate\"\xee\x01\n" +
 	"\vCallRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1c\n" +
@@ -3674,7 +3693,10 @@ const file_qgraph_v1_graph_proto_rawDesc = "" +
 	"\x0fidempotency_key\x18\x05 \x01(\tR\x0eidempotencyKey\x12\x1e\n" +
 	"\n" +
 	"background\x18\x06 \x01(\bR\n" +
-	"backgroundB\t\n" +
+	"background\x12\x1e\n" +
+	"\n" +
+	"annotation\x18\a \x01(\tR\n" +
+	"annotationB\t\n" +
 	"\acontent\"v\n" +
 	"\fCallResponse\x12\x18\n" +
 	"\x06result\x18\x01 \x01(\tH\x00R\x06result\x12#\n" +

@@ -25,6 +25,7 @@ func newCallCommand() *cobra.Command {
 	usesStdin := flags.Bool("stdin", false, "read the argument from standard input")
 	isRaw := flags.Bool("raw", false, "print the exact bytes without a newline, even on a terminal")
 	idempotencyKey := flags.String("idempotency-key", "", "commit at most once for `KEY`; a repeat prints the same result")
+	getAnnotation := addAnnotationFlag(command)
 	var argument []byte
 	command.PreRunE = func(command *cobra.Command, arguments []string) (err error) {
 		switch {
@@ -38,7 +39,7 @@ func newCallCommand() *cobra.Command {
 		return err
 	}
 	setClientAction(command, func(ctx context.Context, client *qgraph.Client, arguments []string) error {
-		var options []qgraph.TxOption
+		options := []qgraph.TxOption{getAnnotation()}
 		if flags.Changed("idempotency-key") {
 			options = append(options, qgraph.WithIdempotencyKey(*idempotencyKey))
 		}

@@ -41,8 +41,8 @@ func newChangesCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "changes",
 		Short: "Print the change feed: every committed transaction, in order",
-		Long: "Print the retained transactions, each after all that it depends on. A transaction is a line with its time, principal and\n" +
-			"cursor, and then a line for each put, delete and add. `qgraph changes enable` starts the feed.\n" +
+		Long: "Print the retained transactions, each after all that it depends on. A transaction is a line with its time, principal,\n" +
+			"cursor and any annotation, and then a line for each put, delete and add. `qgraph changes enable` starts the feed.\n" +
 			"\n" +
 			"With --consumer, start at that consumer's cursor. A batch is acknowledged, and so moves the cursor, once the command of\n" +
 			"--exec has exited with status 0 or, if the output is a regular file, once that is synced. A pipe or a terminal\n" +
@@ -108,6 +108,12 @@ func newChangesCommand() *cobra.Command {
 	return command
 }
 
+// addAnnotationFlag returns the option of a command that commits.
+func addAnnotationFlag(command *cobra.Command) (getOption func() qgraph.TxOption) {
+	annotation := command.Flags().String("annotation", "", "a `TEXT` that the change feed shows with the transaction, such as who has asked for it")
+	return func() qgraph.TxOption { return qgraph.WithAnnotation(*annotation) }
+}
+
 func parseSince(text string) (time.Time, error) {
 	if age, err := time.ParseDuration(text); err == nil && age >= 0 {
 		return time.Now().Add(-age), nil
@@ -164,7 +170,11 @@ func (p *changePrinter) formatTransactions(transactions []qgraph.CommittedTransa
 }
 
 func writeTransaction(output io.Writer, transaction qgraph.CommittedTransaction) {
-	_, _ = fmt.Fprintf(output, "%s\t%s\t%s\n", changefeed.FormatTime(transaction.Time), transaction.Principal, transaction.Cursor)
+	_, _ = fmt.Fprintf(output, "%s\t%s\t%s", changefeed.FormatTime(transaction.Time), transaction.Principal, transaction.Cursor)
+	if transaction.Annotation != "" {
+		_, _ = fmt.Fprintf(output, "\t%q", transaction.Annotation)
+	}
+	_, _ = io.WriteString(output, "\n")
 	for _, change := range transaction.Changes {
 		key := formatKey(change.Key)
 		if change.Deleted {
@@ -200,9 +210,10 @@ func listTransactionFields(transaction qgraph.CommittedTransaction) any {
 		changes[i] = fields
 	}
 	return struct {
-		Cursor    string           `json:"cursor"`
-		Time      string           `json:"time"`
-		Principal string           `json:"principal"`
-		Changes   []map[string]any `json:"changes"`
-	}{transaction.Cursor, changefeed.FormatTime(transaction.Time), transaction.Principal, changes}
+		Cursor     string           `json:"cursor"`
+		Time       string           `json:"time"`
+		Principal  string           `json:"principal"`
+		Annotation string           `json:"annotation,omitempty"`
+		Changes    []map[string]any `json:"changes"`
+	}{transaction.Cursor, changefeed.FormatTime(transaction.Time), transaction.Principal, transaction.Annotation, changes}
 }

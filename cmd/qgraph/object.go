@@ -131,6 +131,7 @@ func newPutCommand() *cobra.Command {
 	}
 	var value []byte
 	var refs []qgraph.Ref
+	getAnnotation := addAnnotationFlag(command)
 	command.PreRunE = func(command *cobra.Command, arguments []string) (err error) {
 		for _, text := range *refTexts {
 			label, key, found := strings.Cut(text, "=")
@@ -153,7 +154,7 @@ func newPutCommand() *cobra.Command {
 				return err
 			}
 			return tx.SetGroup(arguments[0], *group)
-		})
+		}, getAnnotation())
 	})
 	return command
 }
@@ -164,8 +165,9 @@ func newDeleteCommand() *cobra.Command {
 		Short: "Delete an object, if it exists",
 		Args:  cobra.ExactArgs(1),
 	}
+	getAnnotation := addAnnotationFlag(command)
 	setClientAction(command, func(ctx context.Context, client *qgraph.Client, arguments []string) error {
-		return client.Update(ctx, func(tx *qgraph.Tx) error { return tx.Delete(arguments[0]) })
+		return client.Update(ctx, func(tx *qgraph.Tx) error { return tx.Delete(arguments[0]) }, getAnnotation())
 	})
 	return command
 }

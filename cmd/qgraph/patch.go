@@ -24,6 +24,7 @@ func newPatchCommand() *cobra.Command {
 		Args: cobra.ExactArgs(2),
 	}
 	expectedVersion := command.Flags().String("if-version", "", "fail unless the object still has `VERSION`, as get --with-version, the status page and the HTTP API show it")
+	getAnnotation := addAnnotationFlag(command)
 	var patch jsonedit.Patch
 	command.PreRunE = func(command *cobra.Command, arguments []string) (err error) {
 		text := []byte(arguments[1])
@@ -47,7 +48,7 @@ func newPatchCommand() *cobra.Command {
 				return fmt.Errorf("%q has version %s, expected %q; nothing was changed", object.Key, version, *expectedVersion)
 			}
 			return txn.ApplyPatch((*txn.Tx)(tx), object.Key, patch)
-		})
+		}, getAnnotation())
 	})
 	return command
 }

@@ -7,10 +7,13 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/dalmoor-freight/qgraph"
 	"github.com/dalmoor-freight/qgraph/internal/net/auth"
@@ -138,5 +141,46 @@ func testKeyHistory(t *testing.T, c *securedCluster, client *qgraph.Client) {
 	expectErrorIs(t, err, qgraph.ErrCursorExpired)
 	if text := c.runChanges(t, "--key", key, "--since", "1h", "--after", "earliest"); strings.Count(text, "\tput\t") != 4 {
 		t.Errorf("the command printed %q, expected 4 changes", text)
+	}
+}
+
+// getAnnotation returns none for every third index.
+func getAnnotation(index int) string {
+	return strings.Repeat(fmt.Sprint(" for ", index), min(index%3, 1))
+}
+
+// The updates of a hot object share attempts, but each keeps its own annotation.
+func testAnnotations(t *testing.T, c *securedCluster, client *qgraph.Client) {
+	const key, updateCount = "annotated", 200
+	putObject(t, client, key, "0")
+	cursor, expected := getLatestCursor(t, client), make([]string, updateCount)
+	var writers errgroup.Group
+	writers.SetLimit(32)
+	for index := range updateCount {
+		writers.Go(func() error {
+			var count int
+			err := client.Update(newStepContext(t), func(tx *qgraph.Tx) error {
+				object, err := tx.Get(key)
+				count, _ = strconv.Atoi(string(object.Value))
+				return errors.Join(err, tx.Put(key, fmt.Append(nil, count+1)))
+			}, qgraph.WithAnnotation(getAnnotation(index)))
+			if err == nil {
+				expected[count] = fmt.Sprintf("root%s: %s=%d[]\n", getAnnotation(index), key, count+1)
+			}
+			return err
+		})
+	}
+	requireNoError(t, writers.Wait())
+	expectSameText(t, formatChanges(readAllChanges(t, client, qgraph.ChangesOptions{After: cursor})), strings.Join(expected, ""))
+
+	cursor = getLatestCursor(t, client)
+	expectSuccess(t, c.addCredentials("delete", key, "--annotation", "ann\n\tput", "--address", c.servers[0].address)...)
+	if text := c.runChanges(t, "--after", cursor); !strings.HasSuffix(text, "\t\"ann\\n\\tput\"\n\tdelete\t"+key+"\n") {
+		t.Errorf("the command printed %q, expected the quoted annotation", text)
+	}
+	for annotation, expectedErr := range map[string]error{strings.Repeat("x", 1025): qgraph.ErrTooLarge, "\xff": qgraph.ErrInvalid} {
+		expectErrorIs(t, client.Update(newStepContext(t), func(tx *qgraph.Tx) error { return tx.Put(key, nil) }, qgraph.WithAnnotation(annotation)), expectedErr)
+		_, err := client.Call(newStepContext(t), "increment", key, nil, qgraph.WithAnnotation(annotation))
+		expectErrorIs(t, err, expectedErr)
 	}
 }

@@ -34,7 +34,7 @@ func TestChangeFeed(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *securedCluster, *qgraph.Client){
 		"contents": testChangeContents, "principals of a batch": testPrincipalsOfCalls, "rights": testChangeRights, "bad input": testChangeInput,
 		"consumer": testConsumer, "command": testChangesCommand, "HTTP": testChangesOverHTTP,
-		"partitions": testPartitions, "partitioned consumer": testPartitionedConsumer, "key history": testKeyHistory,
+		"partitions": testPartitions, "partitioned consumer": testPartitionedConsumer, "key history": testKeyHistory, "annotations": testAnnotations,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, c, admin) })
 	}
@@ -96,7 +96,7 @@ func readAllChanges(t *testing.T, client *qgraph.Client, options qgraph.ChangesO
 func formatChanges(transactions []qgraph.CommittedTransaction) string {
 	var text strings.Builder
 	for _, transaction := range transactions {
-		text.WriteString(transaction.Principal + ":")
+		text.WriteString(transaction.Principal + transaction.Annotation + ":")
 		for _, change := range transaction.Changes {
 			if text.WriteString(" " + change.Key); change.Deleted {
 				text.WriteString("-deleted")
@@ -160,9 +160,9 @@ func testPrincipalsOfCalls(t *testing.T, c *securedCluster, admin *qgraph.Client
 	callers.SetLimit(32)
 	for index := range callCount {
 		callers.Go(func() error {
-			result, err := clients[index%2].Call(newStepContext(t), "increment", "hot", []byte("hot"))
+			result, err := clients[index%2].Call(newStepContext(t), "increment", "hot", []byte("hot"), qgraph.WithAnnotation(getAnnotation(index)))
 			if count, _ := strconv.Atoi(string(result)); err == nil {
-				expected[count-1] = fmt.Sprintf("%s: hot=%d[]\n", names[index%2], count)
+				expected[count-1] = fmt.Sprintf("%s%s: hot=%d[]\n", names[index%2], getAnnotation(index), count)
 			}
 			return err
 		})
@@ -331,6 +331,8 @@ func testChangesOverHTTP(t *testing.T, c *securedCluster, admin *qgraph.Client) 
 	}
 	expectSameText(t, post("changes/receive", fmt.Sprintf(`{"consumer": "web2", "partition": %d}`, 1-partition)).Lease, "")
 	expectSameText(t, post("changes", `{"since": "yesterday"}`).Code, "invalid_argument")
+	expectSameText(t, post("commit", `{"operations": [{"put": {"key": "web/2", "value": "two"}}], "annotation": " for ann"}`).Code, "")
+	expectSameText(t, formatChanges(readAllChanges(t, admin, qgraph.ChangesOptions{After: cursor, Key: "web/2"})), "web for ann: web/2=two[]\n")
 }
 
 func testRetention(t *testing.T, c *securedCluster, client *qgraph.Client) {

@@ -172,7 +172,7 @@ export class Batch implements Committable {
       const earlier = this.writes.changes.get(key);
       if (earlier && changesBody(earlier) && !change.isInherited) this.overwritten.set(key, [...(this.overwritten.get(key) ?? []), earlier]);
     }
-    if (member.hasWrites) this.memberChanges.addMember(run.writes.changes, this.writes);
+    if (member.hasWrites) this.memberChanges.addMember(run.writes.changes, this.writes, run.reads.state.annotation);
     run.writes.mergeIntoParent();
     for (const [key, change] of run.writes.changes) {
       if (!change.isInherited) this.#versions.delete(key);

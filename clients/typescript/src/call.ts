@@ -15,7 +15,7 @@ const maxRedirects = 3;
 const slowHandshakeMs = 30;
 
 /** What a function is called with. */
-export type CallInput = Pick<wire.CallRequest, "name" | "key" | "argument" | "idempotencyKey">;
+export type CallInput = Pick<wire.CallRequest, "name" | "key" | "argument" | "idempotencyKey" | "annotation">;
 
 /** Calls a deployed function until it commits or fails for good. */
 export class FunctionCaller {

@@ -26,6 +26,8 @@ export interface CommittedTransaction {
   /** On the clock of the server that received the commit. */
   readonly time: Date;
   readonly principal: string;
+  /** The `annotation` of the update or call, or "". Only the principal vouches for it. */
+  readonly annotation: string;
   /** The index of the partition whose changes it has, or 0 without partitions. */
   readonly partition: number;
   /** In key order. */
@@ -110,6 +112,13 @@ const maxWaitMs = 20_000;
 const leaseMs = 10_000;
 const outageDelayMs = 250;
 const retryTimeoutMs = 2500;
+const maxAnnotationBytes = 1024;
+
+/** @internal */
+export function checkAnnotation(annotation = ""): string {
+  if (annotation !== "") checkText("annotation", annotation, maxAnnotationBytes);
+  return annotation;
+}
 
 function decodeChange({ key, isDeleted, isWritten, content, version, adds }: wire.FeedChange): Change {
   const object = isWritten ? decodeObject(key, content, version) : undefined;
@@ -117,10 +126,11 @@ function decodeChange({ key, isDeleted, isWritten, content, version, adds }: wir
 }
 
 function decodeTransactions(page: wire.FeedPage, partition: number): CommittedTransaction[] {
-  return page.transactions.map(({ cursor, wallTimeUs, principal, changes }) => ({
+  return page.transactions.map(({ cursor, wallTimeUs, principal, annotation, changes }) => ({
     cursor,
     time: new Date(Number(wallTimeUs / 1000n)),
     principal,
+    annotation,
     partition,
     changes: changes.map(decodeChange),
   }));

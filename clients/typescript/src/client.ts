@@ -1,7 +1,7 @@
 import { Admission } from "./admission.js";
 import { fetchOutcome, resolveAttempt } from "./attempt.js";
 import { FunctionCaller } from "./call.js";
-import { ChangeFeed } from "./changes.js";
+import { ChangeFeed, checkAnnotation } from "./changes.js";
 import { type CallOptions, Deadline } from "./deadline.js";
 import { QGraphError } from "./errors.js";
 import { createIndex, dropIndex, type Index, type IndexStatus, listIndexes } from "./indexes.js";
@@ -71,7 +71,7 @@ export class Client {
         throw new QGraphError("invalid", "argument is neither a string nor a Uint8Array; see callJson");
       }
       const encoded = typeof argument === "string" ? encodeText(argument) : new Uint8Array(argument);
-      const input = { name, key, argument: encoded, idempotencyKey: options.idempotencyKey };
+      const input = { name, key, argument: encoded, idempotencyKey: options.idempotencyKey, annotation: checkAnnotation(options.annotation) };
       const result = await new FunctionCaller(this.#createRequester(deadline, options), input).execute();
       const stats = { attempts: result.runCount, cacheHits: 0, cacheMisses: 0, replayed: result.isReplayed, conflicts: [] };
       if (options.onStats) queueMicrotask(() => options.onStats?.(stats));
@@ -144,7 +144,7 @@ export class Client {
 
   #runTransaction<T>(isReadOnly: boolean, body: (transaction: Transaction) => T | Promise<T>, options: TransactionOptions, idempotencyKey?: string) {
     return this.#runWithDeadline(options, async (deadline) => {
-      const runner = new Runner(this.#createRequester(deadline, options), this.#locks, isReadOnly, body, idempotencyKey);
+      const runner = new Runner(this.#createRequester(deadline, options), this.#locks, isReadOnly, body, idempotencyKey, checkAnnotation(options.annotation));
       try {
         runner.requester.slot = await (options.background ? this.#background : this.#foreground).admit(deadline, runner.requester.maxQueueDelayMs);
         return await runner.execute();

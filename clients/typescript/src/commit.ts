@@ -32,7 +32,7 @@ export interface Committable {
 }
 
 function buildCommit({ reads, writes, retainingShard, isBatch, overwritten }: Committable, sessionServer: Connection): wire.Commit {
-  const { requester, id, priority } = reads.state;
+  const { requester, id, priority, annotation } = reads.state;
   const builder = reads.buildParts();
   for (const [key, change] of writes.changes) addToPart(builder.getPart(key), key, change);
   const parts = builder.build();
@@ -55,6 +55,7 @@ function buildCommit({ reads, writes, retainingShard, isBatch, overwritten }: Co
     retryCount: Math.max(requester.failoverCount, Math.min(requester.wrongEntryCount, 1)),
     catalogVersion: indexedPrefixes?.catalogVersion,
     isBatch,
+    annotation,
     parts,
     groupChanges: listGroupChanges(writes.changes),
     isDirect: requester.lock?.isDirect,

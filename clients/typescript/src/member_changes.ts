@@ -12,14 +12,16 @@ export class MemberChanges {
   readonly #lastWrites = new Map<string, wire.Write>();
   #memberCount = 0;
   #listedBytes = 0;
+  #lastAnnotation = "";
 
   constructor(readonly isListed: boolean) {}
 
   /** Takes the changes of the next member that writes, before they are merged into those of the earlier members. */
-  addMember(changes: ReadonlyMap<string, Change>, earlier: WriteSet): void {
+  addMember(changes: ReadonlyMap<string, Change>, earlier: WriteSet, annotation = ""): void {
     this.#memberCount++;
+    this.#lastAnnotation = annotation;
     if (!this.isListed) return;
-    const member = create(wire.BatchMemberSchema);
+    const member = create(wire.BatchMemberSchema, { annotation });
     for (const [key, change] of changes) {
       const before = earlier.getChange(key);
       const hasDeleted = change.clearsCounters !== before?.clearsCounters;
@@ -43,6 +45,7 @@ export class MemberChanges {
   }
 
   describeMembers(commit: wire.Commit): void {
+    if (this.#memberCount === 1) commit.annotation = this.#lastAnnotation;
     if (this.#memberCount < 2) return;
     for (const write of this.#lastWrites.values()) write.content = new Uint8Array(); // the parts have it
     commit.members = this.#members;

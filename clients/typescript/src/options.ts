@@ -40,6 +40,8 @@ export interface TransactionOptions extends CallOptions {
    * of the timeout. Interactive callers should set about 100, and pools of workers `Infinity`.
    */
   maxQueueDelayMs?: number;
+  /** For `update` and `call`: a text of up to 1,024 bytes, such as the end user, which the change feed shows with the transaction. */
+  annotation?: string;
   /** Receives how the transaction ran, whatever its result. */
   onStats?: (stats: Stats) => void;
 }

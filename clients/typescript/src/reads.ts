@@ -21,6 +21,7 @@ export interface TransactionState {
   /** Set if isReadOnly is. */
   readonly view?: View | undefined;
   readonly locker: Locker;
+  readonly annotation?: string | undefined;
   /** Set during the transaction's turn in a batch. */
   member?: Member | undefined;
   requester: Requester;

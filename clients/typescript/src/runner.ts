@@ -43,6 +43,7 @@ export class Runner<T> implements TransactionState {
     readonly isReadOnly: boolean,
     readonly body: (transaction: Transaction) => T | Promise<T>,
     readonly idempotencyKey?: string,
+    readonly annotation?: string,
   ) {
     requester.conflicts = this.stats.conflicts;
     this.locker = new Locker(this, locks);

@@ -27,7 +27,7 @@ async function readAll(after: string): Promise<CommittedTransaction[]> {
 test("the members of a batch are separate transactions, with their own values, deletions and deltas", async () => {
   await client.update((tx) => tx.put("hot", "0"));
   const cursor = await getLatestCursor();
-  const increment = () =>
+  const increment = (annotation: string) =>
     client.update(async (tx) => {
       const count = (await tx.get("hot")).json<number>() + 1;
       tx.put("hot", String(count));
@@ -35,10 +35,16 @@ test("the members of a batch are separate transactions, with their own values, d
       if (count % 7 <= 1) tx.put("other", "");
       if (count % 7 === 3) tx.addRef("other", { label: "", key: String(count) });
       tx.add("hot", "sum", count);
-    });
-  await Promise.all(Array.from({ length: 20 }, async () => { for (let index = 0; index < 10; index++) await increment(); }));
+      return count;
+    }, { annotation });
+  const annotations: string[] = [];
+  await Promise.all(Array.from({ length: 20 }, async (_, worker) => {
+    const annotation = worker % 3 === 0 ? "" : `user ${worker}`;
+    for (let index = 0; index < 10; index++) annotations[(await increment(annotation)) - 1] = annotation;
+  }));
   const transactions = await readAll(cursor);
   assert.equal(transactions.length, 200);
+  assert.deepEqual(transactions.map(({ annotation }) => annotation), annotations);
   transactions.forEach(({ changes: [hot, other] }, index) => {
     const count = index + 1;
     assert.deepEqual([hot!.object!.json(), hot!.adds], [count, new Map([["sum", BigInt(count)]])]);
@@ -81,6 +87,7 @@ test("bad input is refused", async () => {
   for (const options of [{ after: "now" }, { after: "latest", limit: -1 }, { after: "latest", prefixes: ["\0"] }]) {
     await assert.rejects(client.changes.read(options), { code: "invalid" });
   }
+  await assert.rejects(client.update(() => {}, { annotation: "x".repeat(1025) }), { code: "too_large" });
   await assert.rejects(client.changes.read({ after: "0".repeat(55) }), { code: "cursor_expired" });
 });
 

@@ -76,8 +76,15 @@ func NewExpiredConsumer(source *wire.Consumer) *wire.Consumer {
 
 func formatResetCommand(consumer *wire.Consumer) string {
 	command := fmt.Sprintf("qgraph changes consumer reset %s --after latest", consumer.Name)
-	for _, prefix := range consumer.Prefixes {
-		command += " --prefix '" + strings.ReplaceAll(prefix, "'", `'\''`) + "'"
+	addPrefixes := func(flag string, prefixes []string) {
+		for _, prefix := range prefixes {
+			command += " " + flag + " '" + strings.ReplaceAll(prefix, "'", `'\''`) + "'"
+		}
+	}
+	addPrefixes("--prefix", consumer.Prefixes)
+	addPrefixes("--exclude-prefix", consumer.ExcludedPrefixes)
+	if consumer.PartitionCount > 1 {
+		command += fmt.Sprint(" --partitions ", consumer.PartitionCount)
 	}
 	if consumer.IsShared {
 		command += " --shared"

@@ -71,6 +71,7 @@ func CheckCall(call *CallRequest, shardCount uint32) *Failure {
 		c.require(false, err.Error())
 	}
 	c.checkKey(call.Key)
+	c.checkAnnotation(call.Annotation)
 	c.checkLimit("argument size in bytes", len(call.Argument), funcabi.MaxArgumentBytes)
 	c.checkLimit("idempotency key size in bytes", len(call.GetIdempotencyKey()), keyspace.MaxKeyBytes)
 	c.require(call.Shard < shardCount && call.AttemptTime != 0, "call has no attempt time, or its shard does not exist")

@@ -41,6 +41,7 @@ type CallRequest struct {
 	Priority uint64 `protobuf:"varint,11,opt,name=priority,proto3" json:"priority,omitempty"`
 	// The call is refused with CODE_OVERLOADED if it would wait longer in a hot object's queue. 0: a third of the timeout.
 	MaxQueueDelayMs uint32 `protobuf:"varint,13,opt,name=max_queue_delay_ms,json=maxQueueDelayMs,proto3" json:"max_queue_delay_ms,omitempty"`
+	Annotation      string `protobuf:"bytes,170,opt,name=annotation,proto3" json:"annotation,omitempty"` // see Commit
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -164,6 +165,13 @@ func (x *CallRequest) GetMaxQueueDelayMs() uint32 {
 		return x.MaxQueueDelayMs
 	}
 	return 0
+}
+
+func (x *CallRequest) GetAnnotation() string {
+	if x != nil {
+		return x.Annotation
+	}
+	return ""
 }
 
 // Caller is the identity and the rights with which a function runs.
@@ -489,7 +497,7 @@ var File_qgraph_wire_v1_call_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_call_proto_rawDesc = "" +
 	"\n" +
-	"\x19qgraph/wire/v1/call.proto\x12\x0eqgraph.wire.v1\"\xd9\x03\n" +
+	"\x19qgraph/wire/v1/call.proto\x12\x0eqgraph.wire.v1\"\xfa\x03\n" +
 	"\vCallRequest\x12!\n" +
 	"\fattempt_time\x18\x01 \x01(\x04R\vattemptTime\x12#\n" +
 	"\rattempt_nonce\x18\x02 \x01(\x06R\fattemptNonce\x12%\n" +
@@ -505,7 +513,10 @@ const file_qgraph_wire_v1_call_proto_rawDesc = "" +
 	"\x06caller\x18\n" +
 	" \x01(\v2\x16.qgraph.wire.v1.CallerR\x06caller\x12\x1a\n" +
 	"\bpriority\x18\v \x01(\x04R\bpriority\x12+\n" +
-	"\x12max_queue_delay_ms\x18\r \x01(\rR\x0fmaxQueueDelayMsB\x12\n" +
+	"\x12max_queue_delay_ms\x18\r \x01(\rR\x0fmaxQueueDelayMs\x12\x1f\n" +
+	"\n" +
+	"annotation\x18\xaa\x01 \x01(\tR\n" +
+	"annotationB\x12\n" +
 	"\x10_idempotency_key\"\x8d\x01\n" +
 	"\x06Caller\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +

@@ -37,6 +37,7 @@ func (m *CallRequest) CloneVT() *CallRequest {
 	r.Caller = m.Caller.CloneVT()
 	r.Priority = m.Priority
 	r.MaxQueueDelayMs = m.MaxQueueDelayMs
+	r.Annotation = m.Annotation
 	if rhs := m.Argument; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -199,6 +200,15 @@ func (m *CallRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Annotation) > 0 {
+		i -= len(m.Annotation)
+		copy(dAtA[i:], m.Annotation)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Annotation)))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.MaxQueueDelayMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxQueueDelayMs))
@@ -634,6 +644,10 @@ func (m *CallRequest) SizeVT() (n int) {
 	}
 	if m.MaxQueueDelayMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxQueueDelayMs))
+	}
+	l = len(m.Annotation)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1094,6 +1108,42 @@ func (m *CallRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 170:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Annotation", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Annotation = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -39,6 +39,7 @@ func (c *checker) checkRequest(request *Request) *Failure {
 		c.checkLoggedReads(commit.Parts)
 		c.checkGroupChanges(commit)
 		c.checkMembers(commit)
+		c.checkAnnotation(commit.Annotation)
 		_, isPart := FindPart(commit.Parts, commit.GetRetainingShard())
 		c.require(commit.RetainingShard == nil || isPart, "retaining_shard is not the shard of a part")
 		c.require(c.allowsCalls || !commit.ReturnsVersions && commit.ContendedKey == "" && commit.Principal == "",

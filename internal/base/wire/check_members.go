@@ -66,6 +66,7 @@ func (c *checker) sumMembers(members []*BatchMember) map[string]*memberEffect {
 		memberBytes += member.SizeVT()
 		c.checkLimit("size of the members in bytes", memberBytes, maxMemberBytes)
 		c.require(member.Principal == "" || c.allowsCalls, "only servers set the principal of a member")
+		c.checkAnnotation(member.Annotation)
 		for _, write := range member.Writes {
 			overwrittenBytes += len(write.Content)
 			c.checkLimit("size of the overwritten values in bytes", overwrittenBytes, MaxOverwrittenBytes)

@@ -12,11 +12,12 @@ import (
 
 // Limits of the change feed.
 const (
-	MaxFeedPrefixes   = 64
-	MaxFeedPartitions = 256
-	MaxFeedWait       = 20 * time.Second
-	MaxLease          = time.Hour
-	MaxConsumerCount  = 256
+	MaxFeedPrefixes    = 64
+	MaxAnnotationBytes = 1 << 10
+	MaxFeedPartitions  = 256
+	MaxFeedWait        = 20 * time.Second
+	MaxLease           = time.Hour
+	MaxConsumerCount   = 256
 
 	DefaultLease          = 30 * time.Second
 	DefaultReceiveLimit   = 100
@@ -61,6 +62,21 @@ func (r *FeedRequest) NeedsVersion3() bool {
 // FeedNeedsVersion3 refuses a request for which NeedsVersion3 is true.
 var FeedNeedsVersion3 = &Failure{
 	Code: Code_CODE_INVALID, Message: "partitions and the selection of changes by key, time or excluded prefix need cluster version 3; finish the upgrade first",
+}
+
+// CheckAnnotation returns the reason why annotation is malformed or too large, or nil.
+func CheckAnnotation(annotation string) *Failure {
+	if annotation == "" {
+		return nil
+	}
+	var c checker
+	c.checkAnnotation(annotation)
+	return c.failure
+}
+
+func (c *checker) checkAnnotation(annotation string) {
+	c.checkLimit("annotation size in bytes", len(annotation), MaxAnnotationBytes)
+	c.require(utf8.ValidString(annotation), "annotation is not valid UTF-8")
 }
 
 func (c *checker) checkFeedRead(read *ReadFeedRequest) {

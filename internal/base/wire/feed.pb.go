@@ -1199,6 +1199,7 @@ type FeedTransaction struct {
 	WallTimeUs    int64                  `protobuf:"varint,2,opt,name=wall_time_us,json=wallTimeUs,proto3" json:"wall_time_us,omitempty"` // see ChangeOrigin
 	Principal     string                 `protobuf:"bytes,3,opt,name=principal,proto3" json:"principal,omitempty"`
 	Changes       []*FeedChange          `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"` // ascending by key
+	Annotation    string                 `protobuf:"bytes,5,opt,name=annotation,proto3" json:"annotation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1259,6 +1260,13 @@ func (x *FeedTransaction) GetChanges() []*FeedChange {
 		return x.Changes
 	}
 	return nil
+}
+
+func (x *FeedTransaction) GetAnnotation() string {
+	if x != nil {
+		return x.Annotation
+	}
+	return ""
 }
 
 // FeedChange is what a transaction has done to one object, in the order of the fields.
@@ -1597,13 +1605,16 @@ const file_qgraph_wire_v1_feed_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12\x14\n" +
 	"\x05lease\x18\x04 \x01(\x06R\x05lease\x12'\n" +
-	"\x0fpartition_count\x18\x05 \x01(\rR\x0epartitionCount\"\x9f\x01\n" +
+	"\x0fpartition_count\x18\x05 \x01(\rR\x0epartitionCount\"\xbf\x01\n" +
 	"\x0fFeedTransaction\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12 \n" +
 	"\fwall_time_us\x18\x02 \x01(\x03R\n" +
 	"wallTimeUs\x12\x1c\n" +
 	"\tprincipal\x18\x03 \x01(\tR\tprincipal\x124\n" +
-	"\achanges\x18\x04 \x03(\v2\x1a.qgraph.wire.v1.FeedChangeR\achanges\"\xfb\x01\n" +
+	"\achanges\x18\x04 \x03(\v2\x1a.qgraph.wire.v1.FeedChangeR\achanges\x12\x1e\n" +
+	"\n" +
+	"annotation\x18\x05 \x01(\tR\n" +
+	"annotation\"\xfb\x01\n" +
 	"\n" +
 	"FeedChange\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +

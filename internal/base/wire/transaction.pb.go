@@ -1468,6 +1468,7 @@ type ChangeOrigin struct {
 	// From cluster version 3: the feedcursor.HashKey of the keys that the other parts change, each in 4 big-endian bytes.
 	OtherKeyHashes []byte `protobuf:"bytes,5,opt,name=other_key_hashes,json=otherKeyHashes,proto3" json:"other_key_hashes,omitempty"`
 	ListsOtherKeys bool   `protobuf:"varint,6,opt,name=lists_other_keys,json=listsOtherKeys,proto3" json:"lists_other_keys,omitempty"`
+	Annotation     string `protobuf:"bytes,7,opt,name=annotation,proto3" json:"annotation,omitempty"` // see Commit
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1544,13 +1545,21 @@ func (x *ChangeOrigin) GetListsOtherKeys() bool {
 	return false
 }
 
+func (x *ChangeOrigin) GetAnnotation() string {
+	if x != nil {
+		return x.Annotation
+	}
+	return ""
+}
+
 // BatchMember is what one of the transactions of an attempt changes.
 type BatchMember struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Principal string                 `protobuf:"bytes,1,opt,name=principal,proto3" json:"principal,omitempty"` // of a call; only servers set it
 	// The attempt's last write of a key is in its part, and has no content or ref_edits here. An earlier one has no ref_edits.
 	Writes        []*Write `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
-	Adds          []*Add   `protobuf:"bytes,3,rep,name=adds,proto3" json:"adds,omitempty"` // without bounds
+	Adds          []*Add   `protobuf:"bytes,3,rep,name=adds,proto3" json:"adds,omitempty"`             // without bounds
+	Annotation    string   `protobuf:"bytes,4,opt,name=annotation,proto3" json:"annotation,omitempty"` // see Commit
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1606,6 +1615,13 @@ func (x *BatchMember) GetAdds() []*Add {
 	return nil
 }
 
+func (x *BatchMember) GetAnnotation() string {
+	if x != nil {
+		return x.Annotation
+	}
+	return ""
+}
+
 // Commit is one attempt to commit a transaction.
 type Commit struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1629,6 +1645,7 @@ type Commit struct {
 	// An attempt that carries several transactions has one of these. It needs members if Response.retains_changes.
 	Members      []*BatchMember `protobuf:"bytes,170,rep,name=members,proto3" json:"members,omitempty"` // in serial order
 	OmitsMembers bool           `protobuf:"varint,171,opt,name=omits_members,json=omitsMembers,proto3" json:"omits_members,omitempty"`
+	Annotation   string         `protobuf:"bytes,173,opt,name=annotation,proto3" json:"annotation,omitempty"` // the caller's text for the change feed; with members, theirs apply instead
 	// Only a server's call worker sets these.
 	Principal       string `protobuf:"bytes,172,opt,name=principal,proto3" json:"principal,omitempty"`                                     // the caller, if the attempt has one transaction
 	ReturnsVersions bool   `protobuf:"varint,141,opt,name=returns_versions,json=returnsVersions,proto3" json:"returns_versions,omitempty"` // if the front end changes the parts, Response.items has each put's version and location
@@ -1798,6 +1815,13 @@ func (x *Commit) GetOmitsMembers() bool {
 		return x.OmitsMembers
 	}
 	return false
+}
+
+func (x *Commit) GetAnnotation() string {
+	if x != nil {
+		return x.Annotation
+	}
+	return ""
 }
 
 func (x *Commit) GetPrincipal() string {
@@ -2191,7 +2215,7 @@ const file_qgraph_wire_v1_transaction_proto_rawDesc = "" +
 	"\x05calls\x18\x0e \x03(\v2\x1a.qgraph.wire.v1.CallRecordR\x05calls\x12*\n" +
 	"\x0emeasured_bytes\x18\x06 \x01(\x04H\x00R\rmeasuredBytes\x88\x01\x01\x12\x16\n" +
 	"\x06origin\x18\r \x01(\fR\x06originB\x11\n" +
-	"\x0f_measured_bytes\"\xfd\x01\n" +
+	"\x0f_measured_bytes\"\x9d\x02\n" +
 	"\fChangeOrigin\x12 \n" +
 	"\fwall_time_us\x18\x01 \x01(\x03R\n" +
 	"wallTimeUs\x12\x1c\n" +
@@ -2199,11 +2223,17 @@ const file_qgraph_wire_v1_transaction_proto_rawDesc = "" +
 	"\amembers\x18\x03 \x03(\v2\x1b.qgraph.wire.v1.BatchMemberR\amembers\x12\"\n" +
 	"\ris_index_only\x18\x04 \x01(\bR\visIndexOnly\x12(\n" +
 	"\x10other_key_hashes\x18\x05 \x01(\fR\x0eotherKeyHashes\x12(\n" +
-	"\x10lists_other_keys\x18\x06 \x01(\bR\x0elistsOtherKeys\"\x83\x01\n" +
+	"\x10lists_other_keys\x18\x06 \x01(\bR\x0elistsOtherKeys\x12\x1e\n" +
+	"\n" +
+	"annotation\x18\a \x01(\tR\n" +
+	"annotation\"\xa3\x01\n" +
 	"\vBatchMember\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12-\n" +
 	"\x06writes\x18\x02 \x03(\v2\x15.qgraph.wire.v1.WriteR\x06writes\x12'\n" +
-	"\x04adds\x18\x03 \x03(\v2\x13.qgraph.wire.v1.AddR\x04adds\"\xfd\x06\n" +
+	"\x04adds\x18\x03 \x03(\v2\x13.qgraph.wire.v1.AddR\x04adds\x12\x1e\n" +
+	"\n" +
+	"annotation\x18\x04 \x01(\tR\n" +
+	"annotation\"\x9e\a\n" +
 	"\x06Commit\x12!\n" +
 	"\fattempt_time\x18\x01 \x01(\x04R\vattemptTime\x12#\n" +
 	"\rattempt_nonce\x18\x02 \x01(\x06R\fattemptNonce\x12%\n" +
@@ -2226,7 +2256,10 @@ const file_qgraph_wire_v1_transaction_proto_rawDesc = "" +
 	"\x0fretaining_shard\x18\n" +
 	" \x01(\rH\x00R\x0eretainingShard\x88\x01\x01\x126\n" +
 	"\amembers\x18\xaa\x01 \x03(\v2\x1b.qgraph.wire.v1.BatchMemberR\amembers\x12$\n" +
-	"\romits_members\x18\xab\x01 \x01(\bR\fomitsMembers\x12\x1d\n" +
+	"\romits_members\x18\xab\x01 \x01(\bR\fomitsMembers\x12\x1f\n" +
+	"\n" +
+	"annotation\x18\xad\x01 \x01(\tR\n" +
+	"annotation\x12\x1d\n" +
 	"\tprincipal\x18\xac\x01 \x01(\tR\tprincipal\x12*\n" +
 	"\x10returns_versions\x18\x8d\x01 \x01(\bR\x0freturnsVersions\x12$\n" +
 	"\rcontended_key\x18\x8e\x01 \x01(\tR\fcontendedKeyB\x12\n" +

@@ -483,6 +483,7 @@ func (m *ChangeOrigin) CloneVT() *ChangeOrigin {
 	r.Principal = m.Principal
 	r.IsIndexOnly = m.IsIndexOnly
 	r.ListsOtherKeys = m.ListsOtherKeys
+	r.Annotation = m.Annotation
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*BatchMember, len(rhs))
 		for k, v := range rhs {
@@ -512,6 +513,7 @@ func (m *BatchMember) CloneVT() *BatchMember {
 	}
 	r := new(BatchMember)
 	r.Principal = m.Principal
+	r.Annotation = m.Annotation
 	if rhs := m.Writes; rhs != nil {
 		tmpContainer := make([]*Write, len(rhs))
 		for k, v := range rhs {
@@ -557,6 +559,7 @@ func (m *Commit) CloneVT() *Commit {
 	r.CatalogVersion = m.CatalogVersion
 	r.IsBatch = m.IsBatch
 	r.OmitsMembers = m.OmitsMembers
+	r.Annotation = m.Annotation
 	r.Principal = m.Principal
 	r.ReturnsVersions = m.ReturnsVersions
 	r.ContendedKey = m.ContendedKey
@@ -1940,6 +1943,13 @@ func (m *ChangeOrigin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Annotation) > 0 {
+		i -= len(m.Annotation)
+		copy(dAtA[i:], m.Annotation)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Annotation)))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.ListsOtherKeys {
 		i--
 		if m.ListsOtherKeys {
@@ -2024,6 +2034,13 @@ func (m *BatchMember) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Annotation) > 0 {
+		i -= len(m.Annotation)
+		copy(dAtA[i:], m.Annotation)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Annotation)))
+		i--
+		dAtA[i] = 0x22
+	}
 	if len(m.Adds) > 0 {
 		for iNdEx := len(m.Adds) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Adds[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2087,6 +2104,15 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Annotation) > 0 {
+		i -= len(m.Annotation)
+		copy(dAtA[i:], m.Annotation)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Annotation)))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xea
 	}
 	if len(m.Principal) > 0 {
 		i -= len(m.Principal)
@@ -3157,6 +3183,10 @@ func (m *ChangeOrigin) SizeVT() (n int) {
 	if m.ListsOtherKeys {
 		n += 2
 	}
+	l = len(m.Annotation)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3182,6 +3212,10 @@ func (m *BatchMember) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.Annotation)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3267,6 +3301,10 @@ func (m *Commit) SizeVT() (n int) {
 		n += 3
 	}
 	l = len(m.Principal)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Annotation)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -6655,6 +6693,42 @@ func (m *ChangeOrigin) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ListsOtherKeys = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Annotation", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Annotation = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6809,6 +6883,42 @@ func (m *BatchMember) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Adds[len(m.Adds)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Annotation", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Annotation = stringValue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -7359,6 +7469,42 @@ func (m *Commit) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.Principal = stringValue
+			iNdEx = postIndex
+		case 173:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Annotation", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Annotation = stringValue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

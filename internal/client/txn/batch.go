@@ -21,8 +21,8 @@ type Member struct {
 	// Err is the result of its function.
 	Err error
 
-	caller  string
-	changes *wire.BatchMember // nil unless the batch lists them
+	caller, annotation string
+	changes            *wire.BatchMember // nil unless the batch lists them
 }
 
 type batchOutcome uint8

@@ -63,7 +63,7 @@ func (t *Tx) finishMember(result error, keepsWrites bool) error {
 	}
 	var carried *Member
 	if runError == nil {
-		carried = &Member{Tag: t.options.Tag, HasWrites: len(t.undoLog) > 0, Err: result, caller: t.options.Principal}
+		carried = &Member{Tag: t.options.Tag, HasWrites: len(t.undoLog) > 0, Err: result, caller: t.options.Principal, annotation: t.options.Annotation}
 		if carried.HasWrites && m.batch.listsChanges {
 			carried.changes = t.listMemberChanges()
 		}

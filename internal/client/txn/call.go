@@ -28,11 +28,11 @@ type functionCall struct {
 }
 
 // Call runs the deployed function name at the leader of the shard of key, and returns its result. The error
-// means what that of Run does. Of options, it uses the idempotency key and Stats.
+// means what that of Run does. Of options, it uses the idempotency key, Annotation and Stats.
 func (e *Engine) Call(ctx context.Context, options Options, name, key string, argument []byte) ([]byte, error) {
 	c := functionCall{requester: requester{engine: e, ctx: ctx, trace: e.startTrace(&options, phaseCommit)}, isBackground: options.IsBackground}
 	defer func() { c.trace.writeStats(options.Stats, c.stats) }()
-	request := &wire.CallRequest{Name: name, Key: key, Argument: argument, MaxQueueDelayMs: options.getMaxQueueDelayMs()}
+	request := &wire.CallRequest{Name: name, Key: key, Argument: argument, MaxQueueDelayMs: options.getMaxQueueDelayMs(), Annotation: options.Annotation}
 	if options.HasIdempotencyKey {
 		request.IdempotencyKey = &options.IdempotencyKey
 	}

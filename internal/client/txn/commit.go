@@ -78,7 +78,7 @@ func (t *Tx) commit() error {
 	commit.SetAttemptID(runtime.GetClusterTime()+uint64(t.getTimestampOffset(commit).Microseconds()), runtime.DrawRandom())
 	commit.Transaction, commit.Priority = t.getLockOwner()
 	t.describeIndexedWrites(commit)
-	commit.Principal = t.options.Principal
+	commit.Principal, commit.Annotation = t.options.Principal, t.options.Annotation
 	if b := t.committedBatch; b != nil {
 		b.describeMembers(commit)
 		if _, found := wire.FindPart(commit.Parts, b.lock.Shards[0]); found { // unless the object has moved

@@ -25,6 +25,8 @@ type Options struct {
 	Caller string
 	// Principal is the author of the writes in the change feed. Only a server's call worker may set it.
 	Principal string
+	// Annotation is shown with the writes in the change feed.
+	Annotation string
 	// AllowSystemKeys permits keys that start with keyspace.SystemPrefix.
 	AllowSystemKeys bool
 	// IdempotencyKey is used if HasIdempotencyKey is set.
@@ -118,6 +120,9 @@ func NewEngine(runtime Runtime) *Engine {
 // Run runs function until it commits or fails. The result is nil if it committed, a *PendingError
 // if the outcome is unknown, and any other error if it never will commit.
 func (e *Engine) Run(ctx context.Context, options Options, function func(*Tx) error) error {
+	if failure := wire.CheckAnnotation(options.Annotation); failure != nil { // a server would refuse the whole batch
+		return ConvertFailure(failure)
+	}
 	trace := e.startTrace(&options, phaseQueue)
 	slot, err := e.admitTransaction(ctx, &options)
 	if err != nil {

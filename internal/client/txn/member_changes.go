@@ -11,7 +11,7 @@ import (
 
 // listMemberChanges returns the difference between the run and the start of the running member.
 func (t *Tx) listMemberChanges() *wire.BatchMember {
-	listed := &wire.BatchMember{Principal: t.options.Principal}
+	listed := &wire.BatchMember{Principal: t.options.Principal, Annotation: t.options.Annotation}
 	records := slices.Clone(t.undoLog)
 	slices.SortStableFunc(records, func(a, b undoRecord) int { return a.index - b.index })
 	for len(records) > 0 {
@@ -50,7 +50,7 @@ func (t *Tx) hidesListedWrite(e *entry, next *change) bool {
 	return e.inherited.kind == changeEdit || t.listedBytes > wire.MaxOverwrittenBytes
 }
 
-// describeMembers adds the principals and the changes of b's members to commit.
+// describeMembers adds the principals, the annotations and the changes of b's members to commit.
 func (b *batch) describeMembers(commit *wire.Commit) {
 	writers := make([]*member, 0, 64)
 	for _, m := range b.carried {
@@ -60,7 +60,7 @@ func (b *batch) describeMembers(commit *wire.Commit) {
 	}
 	switch {
 	case len(writers) == 1:
-		commit.Principal = writers[0].caller
+		commit.Principal, commit.Annotation = writers[0].caller, writers[0].annotation
 	case !b.listsChanges:
 		commit.OmitsMembers = true
 	default:

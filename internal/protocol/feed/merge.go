@@ -71,13 +71,15 @@ func (m *merger) addAttempt(parts []loggedPart) {
 	}
 	cursor, changes := parts[0].cursor, joinChanges(changes)
 	if len(origin.Members) == 0 || m.isComplete {
-		m.addTransaction(cursor, &wire.FeedTransaction{WallTimeUs: origin.WallTimeUs, Principal: origin.Principal, Changes: changes})
+		m.addTransaction(cursor, &wire.FeedTransaction{WallTimeUs: origin.WallTimeUs, Principal: origin.Principal, Annotation: origin.Annotation, Changes: changes})
 		return
 	}
 	for memberIndex, memberChanges := range m.splitMembers(origin.Members, changes) {
 		cursor.Member = uint16(memberIndex)
-		principal := cmp.Or(origin.Members[memberIndex].Principal, origin.Principal)
-		m.addTransaction(cursor, &wire.FeedTransaction{WallTimeUs: origin.WallTimeUs, Principal: principal, Changes: memberChanges})
+		member := origin.Members[memberIndex]
+		m.addTransaction(cursor, &wire.FeedTransaction{
+			WallTimeUs: origin.WallTimeUs, Principal: cmp.Or(member.Principal, origin.Principal), Annotation: member.Annotation, Changes: memberChanges,
+		})
 	}
 }
 

@@ -94,7 +94,7 @@ func (cs *commitService) startCommit(op *operation, commit *wire.Commit, plan re
 		return
 	}
 	cs.process.Counters.CommitsForwarded++
-	commit.Members = nil // the parts have them
+	commit.Members, commit.Annotation = nil, "" // the parts have them
 	forwarded := &wire.ForwardedCommit{Id: cs.forwards.startForward(server, coordinator.MaxTimeoutExtension, op.finishCommit), Commit: commit}
 	batch := cs.links.SendRequest(server)
 	batch.ForwardedCommits = append(batch.ForwardedCommits, forwarded)

@@ -50,7 +50,7 @@ func (c *call) buildOptions(sequence txn.Sequence) txn.Options {
 	request := c.request
 	options := txn.Options{
 		Tag: c, Stats: &c.stats, Caller: request.Caller.GetName(), Sequence: sequence, Priority: request.Priority,
-		Slot: &c.slot, Principal: request.Caller.GetName(), MaxQueueDelay: time.Duration(request.MaxQueueDelayMs) * time.Millisecond,
+		Annotation: request.Annotation, Slot: &c.slot, Principal: request.Caller.GetName(), MaxQueueDelay: time.Duration(request.MaxQueueDelayMs) * time.Millisecond,
 	}
 	if request.Caller.GetIsRestricted() {
 		options.Rights = auth.ConvertCaller(request.Caller)

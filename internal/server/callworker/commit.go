@@ -104,12 +104,12 @@ func describeMembers(b *sequencer.Batch, commit *wire.Commit, writerCount int, r
 		if !t.HasWrites() {
 			continue
 		}
-		principal := t.Owner.(*call).request.Caller.GetName()
+		request := t.Owner.(*call).request
 		if writerCount == 1 {
-			commit.Principal = principal
+			commit.Principal, commit.Annotation = request.Caller.GetName(), request.Annotation
 			return
 		}
-		member := &wire.BatchMember{Principal: principal}
+		member := &wire.BatchMember{Principal: request.Caller.GetName(), Annotation: request.Annotation}
 		for i := range t.Accesses {
 			if a := &t.Accesses[i]; a.IsPut || a.IsDelete {
 				member.Writes = append(member.Writes, &wire.Write{Key: a.Key, Content: a.Content, Delete: a.IsDelete, ClearCounters: a.ClearsCounters && a.IsPut})

@@ -13,7 +13,7 @@ func (s service) Call(ctx context.Context, request *qgraphv1.CallRequest) (*qgra
 	var result []byte
 	options := txn.Options{
 		IdempotencyKey: request.IdempotencyKey, HasIdempotencyKey: request.IdempotencyKey != "", Stats: &stats,
-		IsBackground: request.Background, MaxQueueDelay: getMaxQueueDelay(ctx),
+		IsBackground: request.Background, Annotation: request.Annotation, MaxQueueDelay: getMaxQueueDelay(ctx),
 	}
 	argument := append(request.GetArgumentBytes(), request.GetArgument()...) // at most one is set
 	err := s.withSession(ctx, func(ctx context.Context, pooled *pooledSession) (err error) {

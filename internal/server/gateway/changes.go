@@ -45,7 +45,9 @@ func (s changeService) withFeed(ctx context.Context, waitMs uint32, use func(con
 
 func (e epoch) convertTransactions(page *wire.FeedPage) (converted []*qgraphv1.CommittedTransaction, err error) {
 	for _, t := range page.GetTransactions() {
-		next := &qgraphv1.CommittedTransaction{Cursor: t.Cursor, Time: changefeed.FormatTime(time.UnixMicro(t.WallTimeUs)), Principal: t.Principal}
+		next := &qgraphv1.CommittedTransaction{
+			Cursor: t.Cursor, Time: changefeed.FormatTime(time.UnixMicro(t.WallTimeUs)), Principal: t.Principal, Annotation: t.Annotation,
+		}
 		for _, change := range t.Changes {
 			object, err := changefeed.DecodeObject(change)
 			if err != nil {

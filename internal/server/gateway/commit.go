@@ -23,7 +23,7 @@ func (s service) Commit(ctx context.Context, request *qgraphv1.CommitRequest) (*
 	var stats txn.Stats
 	var failure *qgraphv1.Failure
 	options := txn.Options{IdempotencyKey: request.IdempotencyKey, HasIdempotencyKey: request.IdempotencyKey != "", Stats: &stats}
-	options.IsBackground = request.Background
+	options.IsBackground, options.Annotation = request.Background, request.Annotation
 	if options.HasIdempotencyKey {
 		options.RequestDigest = digestRequest(request)
 	}
