@@ -25,8 +25,9 @@ func (c *Client) EnableChanges(ctx context.Context, retention ChangeRetention) e
 		return fmt.Errorf("%w: MaxAge is %v and MaxBytes is %d, but neither may be negative", ErrInvalid, retention.MaxAge, retention.MaxBytes)
 	}
 	return c.session.SetChangeRetention(ctx, &wire.ChangeRetention{
-		MaxAgeMs: uint64(cmp.Or(retention.MaxAge, wire.DefaultRetentionAge).Milliseconds()),
-		MaxBytes: uint64(cmp.Or(retention.MaxBytes, wire.DefaultRetentionBytes)),
+		MaxAgeMs:         uint64(cmp.Or(retention.MaxAge, wire.DefaultRetentionAge).Milliseconds()),
+		MaxBytes:         uint64(cmp.Or(retention.MaxBytes, wire.DefaultRetentionBytes)),
+		PreviousPrefixes: retention.PreviousPrefixes, ExcludedPrefixes: retention.ExcludedPrefixes,
 	})
 }
 
@@ -101,10 +102,14 @@ func exportTransactions(page *wire.FeedPage, partition int) ([]CommittedTransact
 		changes := make([]Change, len(t.Changes))
 		for j, change := range t.Changes {
 			object, err := changefeed.DecodeObject(change)
-			if err != nil {
+			previous, previousErr := changefeed.DecodePrevious(change)
+			if err = cmp.Or(err, previousErr); err != nil {
 				return nil, err
 			}
-			changes[j] = Change{Key: strings.Clone(change.Key), Deleted: change.IsDeleted, Object: txn.Reinterpret[*Object](object), Adds: changefeed.DecodeAdds(change)}
+			changes[j] = Change{
+				Key: strings.Clone(change.Key), Deleted: change.IsDeleted, Adds: changefeed.DecodeAdds(change),
+				Object: txn.Reinterpret[*Object](object), Previous: txn.Reinterpret[*Object](previous),
+			}
 		}
 		transactions[i] = CommittedTransaction{
 			Cursor: strings.Clone(t.Cursor), Time: time.UnixMicro(t.WallTimeUs), Principal: strings.Clone(t.Principal), Changes: changes,

@@ -40,6 +40,9 @@ type Change struct {
 	Object *Object
 	// Adds has the amount that was added to each counter.
 	Adds map[string]int64
+	// Previous has the value and references that were deleted or replaced, without a version. Its Exists is false for a creation.
+	// It is nil if the change has only Adds, or if ChangeRetention.PreviousPrefixes did not include Key.
+	Previous *Object
 }
 
 // ChangesOptions selects transactions of the change feed.
@@ -83,6 +86,11 @@ type ChangeRetention struct {
 	MaxAge time.Duration
 	// MaxBytes is the size before compression. Zero means 16 GiB.
 	MaxBytes int64
+	// PreviousPrefixes selects the keys whose changes have Change.Previous. The empty prefix selects all.
+	PreviousPrefixes []string
+	// ExcludedPrefixes makes the feed omit the transactions that change only keys with these prefixes. A continuous backup and a
+	// standby fail while it is set.
+	ExcludedPrefixes []string
 }
 
 // ConsumerOptions configures a consumer: a name under which the cluster stores a cursor of the change feed.

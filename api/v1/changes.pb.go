@@ -99,11 +99,13 @@ func (x *CommittedTransaction) GetAnnotation() string {
 
 // Change is what one transaction has done to one object, in the order of the fields.
 type Change struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Deleted       bool                   `protobuf:"varint,2,opt,name=deleted,proto3" json:"deleted,omitempty"`                                                                     // with its counters
-	Object        *Object                `protobuf:"bytes,3,opt,name=object,proto3" json:"object,omitempty"`                                                                        // unset unless the value and references were written
-	Adds          map[string]int64       `protobuf:"bytes,4,rep,name=adds,proto3" json:"adds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by counter
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Deleted bool                   `protobuf:"varint,2,opt,name=deleted,proto3" json:"deleted,omitempty"`                                                                     // with its counters
+	Object  *Object                `protobuf:"bytes,3,opt,name=object,proto3" json:"object,omitempty"`                                                                        // unset unless the value and references were written
+	Adds    map[string]int64       `protobuf:"bytes,4,rep,name=adds,proto3" json:"adds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by counter
+	// The value and references that were deleted or replaced, without a version, or an absent object. It is unset unless the retention keeps it.
+	Previous      *Object `protobuf:"bytes,5,opt,name=previous,proto3" json:"previous,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,6 +164,13 @@ func (x *Change) GetObject() *Object {
 func (x *Change) GetAdds() map[string]int64 {
 	if x != nil {
 		return x.Adds
+	}
+	return nil
+}
+
+func (x *Change) GetPrevious() *Object {
+	if x != nil {
+		return x.Previous
 	}
 	return nil
 }
@@ -1212,12 +1221,13 @@ const file_qgraph_v1_changes_proto_rawDesc = "" +
 	"\achanges\x18\x04 \x03(\v2\x11.qgraph.v1.ChangeR\achanges\x12\x1e\n" +
 	"\n" +
 	"annotation\x18\x05 \x01(\tR\n" +
-	"annotation\"\xc9\x01\n" +
+	"annotation\"\xf8\x01\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\adeleted\x18\x02 \x01(\bR\adeleted\x12)\n" +
 	"\x06object\x18\x03 \x01(\v2\x11.qgraph.v1.ObjectR\x06object\x12/\n" +
-	"\x04adds\x18\x04 \x03(\v2\x1b.qgraph.v1.Change.AddsEntryR\x04adds\x1a7\n" +
+	"\x04adds\x18\x04 \x03(\v2\x1b.qgraph.v1.Change.AddsEntryR\x04adds\x12-\n" +
+	"\bprevious\x18\x05 \x01(\v2\x11.qgraph.v1.ObjectR\bprevious\x1a7\n" +
 	"\tAddsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xa2\x02\n" +
@@ -1349,31 +1359,32 @@ var file_qgraph_v1_changes_proto_depIdxs = []int32{
 	1,  // 0: qgraph.v1.CommittedTransaction.changes:type_name -> qgraph.v1.Change
 	20, // 1: qgraph.v1.Change.object:type_name -> qgraph.v1.Object
 	19, // 2: qgraph.v1.Change.adds:type_name -> qgraph.v1.Change.AddsEntry
-	0,  // 3: qgraph.v1.ReadChangesResponse.transactions:type_name -> qgraph.v1.CommittedTransaction
-	0,  // 4: qgraph.v1.ReceiveResponse.transactions:type_name -> qgraph.v1.CommittedTransaction
-	12, // 5: qgraph.v1.CreateConsumerResponse.consumer:type_name -> qgraph.v1.Consumer
-	12, // 6: qgraph.v1.ListConsumersResponse.consumers:type_name -> qgraph.v1.Consumer
-	2,  // 7: qgraph.v1.ChangeService.ReadChanges:input_type -> qgraph.v1.ReadChangesRequest
-	4,  // 8: qgraph.v1.ChangeService.Receive:input_type -> qgraph.v1.ReceiveRequest
-	6,  // 9: qgraph.v1.ChangeService.Acknowledge:input_type -> qgraph.v1.AcknowledgeRequest
-	8,  // 10: qgraph.v1.ChangeService.Release:input_type -> qgraph.v1.ReleaseRequest
-	10, // 11: qgraph.v1.ChangeService.Renew:input_type -> qgraph.v1.RenewRequest
-	13, // 12: qgraph.v1.ChangeService.CreateConsumer:input_type -> qgraph.v1.CreateConsumerRequest
-	15, // 13: qgraph.v1.ChangeService.DeleteConsumer:input_type -> qgraph.v1.DeleteConsumerRequest
-	17, // 14: qgraph.v1.ChangeService.ListConsumers:input_type -> qgraph.v1.ListConsumersRequest
-	3,  // 15: qgraph.v1.ChangeService.ReadChanges:output_type -> qgraph.v1.ReadChangesResponse
-	5,  // 16: qgraph.v1.ChangeService.Receive:output_type -> qgraph.v1.ReceiveResponse
-	7,  // 17: qgraph.v1.ChangeService.Acknowledge:output_type -> qgraph.v1.AcknowledgeResponse
-	9,  // 18: qgraph.v1.ChangeService.Release:output_type -> qgraph.v1.ReleaseResponse
-	11, // 19: qgraph.v1.ChangeService.Renew:output_type -> qgraph.v1.RenewResponse
-	14, // 20: qgraph.v1.ChangeService.CreateConsumer:output_type -> qgraph.v1.CreateConsumerResponse
-	16, // 21: qgraph.v1.ChangeService.DeleteConsumer:output_type -> qgraph.v1.DeleteConsumerResponse
-	18, // 22: qgraph.v1.ChangeService.ListConsumers:output_type -> qgraph.v1.ListConsumersResponse
-	15, // [15:23] is the sub-list for method output_type
-	7,  // [7:15] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	20, // 3: qgraph.v1.Change.previous:type_name -> qgraph.v1.Object
+	0,  // 4: qgraph.v1.ReadChangesResponse.transactions:type_name -> qgraph.v1.CommittedTransaction
+	0,  // 5: qgraph.v1.ReceiveResponse.transactions:type_name -> qgraph.v1.CommittedTransaction
+	12, // 6: qgraph.v1.CreateConsumerResponse.consumer:type_name -> qgraph.v1.Consumer
+	12, // 7: qgraph.v1.ListConsumersResponse.consumers:type_name -> qgraph.v1.Consumer
+	2,  // 8: qgraph.v1.ChangeService.ReadChanges:input_type -> qgraph.v1.ReadChangesRequest
+	4,  // 9: qgraph.v1.ChangeService.Receive:input_type -> qgraph.v1.ReceiveRequest
+	6,  // 10: qgraph.v1.ChangeService.Acknowledge:input_type -> qgraph.v1.AcknowledgeRequest
+	8,  // 11: qgraph.v1.ChangeService.Release:input_type -> qgraph.v1.ReleaseRequest
+	10, // 12: qgraph.v1.ChangeService.Renew:input_type -> qgraph.v1.RenewRequest
+	13, // 13: qgraph.v1.ChangeService.CreateConsumer:input_type -> qgraph.v1.CreateConsumerRequest
+	15, // 14: qgraph.v1.ChangeService.DeleteConsumer:input_type -> qgraph.v1.DeleteConsumerRequest
+	17, // 15: qgraph.v1.ChangeService.ListConsumers:input_type -> qgraph.v1.ListConsumersRequest
+	3,  // 16: qgraph.v1.ChangeService.ReadChanges:output_type -> qgraph.v1.ReadChangesResponse
+	5,  // 17: qgraph.v1.ChangeService.Receive:output_type -> qgraph.v1.ReceiveResponse
+	7,  // 18: qgraph.v1.ChangeService.Acknowledge:output_type -> qgraph.v1.AcknowledgeResponse
+	9,  // 19: qgraph.v1.ChangeService.Release:output_type -> qgraph.v1.ReleaseResponse
+	11, // 20: qgraph.v1.ChangeService.Renew:output_type -> qgraph.v1.RenewResponse
+	14, // 21: qgraph.v1.ChangeService.CreateConsumer:output_type -> qgraph.v1.CreateConsumerResponse
+	16, // 22: qgraph.v1.ChangeService.DeleteConsumer:output_type -> qgraph.v1.DeleteConsumerResponse
+	18, // 23: qgraph.v1.ChangeService.ListConsumers:output_type -> qgraph.v1.ListConsumersResponse
+	16, // [16:24] is the sub-list for method output_type
+	8,  // [8:16] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_v1_changes_proto_init() }

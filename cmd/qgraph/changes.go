@@ -177,20 +177,27 @@ func writeTransaction(output io.Writer, transaction qgraph.CommittedTransaction)
 	_, _ = io.WriteString(output, "\n")
 	for _, change := range transaction.Changes {
 		key := formatKey(change.Key)
+		if change.Previous != nil && change.Previous.Exists {
+			writeObjectLine(output, "was", change.Previous)
+		}
 		if change.Deleted {
 			_, _ = fmt.Fprintf(output, "\tdelete\t%s\n", key)
 		}
 		if change.Object != nil {
-			_, _ = fmt.Fprintf(output, "\tput\t%s\t%s", key, strconv.Quote(string(change.Object.Value)))
-			for _, ref := range change.Object.Refs {
-				_, _ = fmt.Fprintf(output, "\t%s=%s", formatKey(ref.Label), formatKey(ref.Key))
-			}
-			_, _ = io.WriteString(output, "\n")
+			writeObjectLine(output, "put", change.Object)
 		}
 		for _, counter := range slices.Sorted(maps.Keys(change.Adds)) {
 			_, _ = fmt.Fprintf(output, "\tadd\t%s\t%s\t%+d\n", key, formatKey(counter), change.Adds[counter])
 		}
 	}
+}
+
+func writeObjectLine(output io.Writer, verb string, object *qgraph.Object) {
+	_, _ = fmt.Fprintf(output, "\t%s\t%s\t%s", verb, formatKey(object.Key), strconv.Quote(string(object.Value)))
+	for _, ref := range object.Refs {
+		_, _ = fmt.Fprintf(output, "\t%s=%s", formatKey(ref.Label), formatKey(ref.Key))
+	}
+	_, _ = io.WriteString(output, "\n")
 }
 
 func listTransactionFields(transaction qgraph.CommittedTransaction) any {
@@ -206,6 +213,11 @@ func listTransactionFields(transaction qgraph.CommittedTransaction) any {
 		}
 		if len(change.Adds) > 0 {
 			fields["adds"] = change.Adds
+		}
+		if change.Previous != nil && change.Previous.Exists {
+			fields["previous"] = listObjectFields(*change.Previous)
+		} else if change.Previous != nil {
+			fields["previous"] = nil
 		}
 		changes[i] = fields
 	}

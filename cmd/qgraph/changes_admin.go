@@ -19,16 +19,21 @@ func newEnableChangesCommand() *cobra.Command {
 		Use:   "enable",
 		Short: "Start the change feed, or change its retention",
 		Long: "Retain every transaction that commits from now on. Each server keeps the changes of its replicas, and drops the oldest\n" +
-			"at the first limit that it reaches, whether or not a consumer has read them.",
+			"at the first limit that it reaches, whether or not a consumer has read them. Each run replaces all settings.",
 		Args: cobra.NoArgs,
 	}
 	maxAge, maxBytes := command.Flags().Duration("max-age", wire.DefaultRetentionAge, "how long changes are retained"), byteSize(wire.DefaultRetentionBytes)
 	command.Flags().Var(&maxBytes, "max-size", "the size of one server's changes, before compression, beyond which the oldest expire")
+	previousPrefixes := command.Flags().StringArray("previous-values", nil, "keep what each change of a key with this `PREFIX` deletes or replaces; repeat it for several")
+	excludedPrefixes := command.Flags().StringArray("exclude-prefix", nil,
+		"omit the transactions that change only keys with this `PREFIX`; a continuous backup and a standby then fail; repeat it for several")
 	setClientAction(command, func(ctx context.Context, client *qgraph.Client, _ []string) error {
 		if *maxAge == 0 || maxBytes == 0 { // the client would use its defaults
 			return errors.New("--max-age and --max-size must be positive; `qgraph changes disable` ends the feed")
 		}
-		err := client.EnableChanges(ctx, qgraph.ChangeRetention{MaxAge: *maxAge, MaxBytes: int64(maxBytes)})
+		err := client.EnableChanges(ctx, qgraph.ChangeRetention{
+			MaxAge: *maxAge, MaxBytes: int64(maxBytes), PreviousPrefixes: *previousPrefixes, ExcludedPrefixes: *excludedPrefixes,
+		})
 		if err == nil {
 			_, err = fmt.Fprintf(command.OutOrStdout(), "changes are retained for %v, up to %s per server\n", *maxAge, &maxBytes)
 		}

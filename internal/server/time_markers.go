@@ -33,7 +33,8 @@ func (s *Server) runTimeMarkers(ctx context.Context) {
 		case <-ticker.C:
 		}
 		var err error
-		if s.GetLayout().HasVersion(wire.Version3) && s.getChangeRetention() != nil && s.IsLeader(findShard()) {
+		retention := s.getChangeRetention() // only a backup reads markers, and that needs every change
+		if s.GetLayout().HasVersion(wire.Version3) && retention != nil && len(retention.ExcludedPrefixes) == 0 && s.IsLeader(findShard()) {
 			err = s.stepTimeMarker(ctx, committer)
 		} else {
 			peers.CloseIdle()

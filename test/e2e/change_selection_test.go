@@ -184,3 +184,47 @@ func testAnnotations(t *testing.T, c *securedCluster, client *qgraph.Client) {
 		expectErrorIs(t, err, expectedErr)
 	}
 }
+
+func testRetainedPrefixes(t *testing.T, c *securedCluster, client *qgraph.Client) {
+	c.runChanges(t, "enable", "--previous-values", "load/", "--exclude-prefix", "gps/")
+	defer c.runChanges(t, "enable")
+	for _, server := range c.servers {
+		waitUntil(t, func() error {
+			if text := expectSuccess(t, c.addCredentials("status", "--address", server.address)...); !strings.Contains(text, `with previous values for ["load/"]; without ["gps/"]`) {
+				return fmt.Errorf("the status lacks the prefixes:\n%s", text)
+			}
+			return nil
+		})
+	}
+	cursor := getLatestCursor(t, client)
+	for _, function := range []func(*qgraph.Tx) error{
+		func(tx *qgraph.Tx) error { return errors.Join(tx.Put("load/1", []byte("open")), tx.Put("gps/1", nil)) },
+		func(tx *qgraph.Tx) error { return errors.Join(tx.Put("gps/1", nil), tx.Put("gps/2", nil)) },
+		func(tx *qgraph.Tx) error {
+			return errors.Join(tx.Put("load/1", []byte("moved")), tx.SetGroup("load/1", "north"))
+		},
+		func(tx *qgraph.Tx) error { return tx.Add("load/1", "n", 1) },
+		func(tx *qgraph.Tx) error { return tx.Delete("load/1") },
+	} {
+		requireNoError(t, client.Update(newStepContext(t), function))
+	}
+	expectSameText(t, formatChanges(readAllChanges(t, client, qgraph.ChangesOptions{After: cursor})),
+		"root: gps/1=[] load/1=open[]<false:\nroot: load/1=moved[]<true:open\nroot: load/1+map[n:1]\nroot: load/1-deleted<true:moved\n")
+	if text := c.runChanges(t, "--after", cursor, "--json"); !strings.Contains(text, `"previous":null`) || !strings.Contains(text, `"previous":{"key":"load/1","refs":[],"value":"moved"}`) {
+		t.Errorf("the command printed %q, expected the previous values", text)
+	}
+	_, err := client.ReadChanges(newStepContext(t), qgraph.ChangesOptions{After: cursor, Key: "gps/1"})
+	expectErrorIs(t, err, qgraph.ErrInvalid)
+
+	// The previous values of one transaction have a size limit, over all shards.
+	const largeCount = 17
+	for index := range largeCount {
+		putObject(t, client, fmt.Sprint("load/large/", index), strings.Repeat("x", 1_000_000))
+	}
+	expectErrorIs(t, client.Update(newStepContext(t), func(tx *qgraph.Tx) (err error) {
+		for index := range largeCount {
+			err = errors.Join(err, tx.Delete(fmt.Sprint("load/large/", index)))
+		}
+		return err
+	}), qgraph.ErrTooLarge)
+}

@@ -38,6 +38,7 @@ func TestChangeFeed(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { test(t, c, admin) })
 	}
+	t.Run("previous values and exclusion", func(t *testing.T) { testRetainedPrefixes(t, c, admin) })
 	t.Run("restart and expiry", func(t *testing.T) { testRetention(t, c, admin) })
 }
 
@@ -103,6 +104,9 @@ func formatChanges(transactions []qgraph.CommittedTransaction) string {
 			}
 			if change.Object != nil {
 				fmt.Fprintf(&text, "=%s%v", change.Object.Value, change.Object.Refs)
+			}
+			if change.Previous != nil {
+				fmt.Fprintf(&text, "<%t:%s", change.Previous.Exists, change.Previous.Value)
 			}
 			if change.Adds != nil {
 				fmt.Fprint(&text, "+", change.Adds)

@@ -17,6 +17,8 @@ export interface Change {
   readonly object?: GraphObject;
   /** The amount added to each counter. */
   readonly adds: ReadonlyMap<string, bigint>;
+  /** The value and references that were deleted or replaced, with version 0, or null for a creation. Undefined unless the retention keeps them. */
+  readonly previous?: GraphObject | null;
 }
 
 /** One transaction of the change feed. */
@@ -120,9 +122,10 @@ export function checkAnnotation(annotation = ""): string {
   return annotation;
 }
 
-function decodeChange({ key, isDeleted, isWritten, content, version, adds }: wire.FeedChange): Change {
+function decodeChange({ key, isDeleted, isWritten, content, version, adds, previous: body }: wire.FeedChange): Change {
   const object = isWritten ? decodeObject(key, content, version) : undefined;
-  return { key, deleted: isDeleted, object, adds: new Map(adds.map(({ counter, delta }) => [counter, delta])) };
+  const previous = body && (body.exists ? decodeObject(key, body.content, 0n) : null);
+  return { key, deleted: isDeleted, object, previous, adds: new Map(adds.map(({ counter, delta }) => [counter, delta])) };
 }
 
 function decodeTransactions(page: wire.FeedPage, partition: number): CommittedTransaction[] {

@@ -8,7 +8,7 @@ let client: Client;
 
 before(async () => {
   cluster = await TestCluster.start("dev", "--servers", "3", "--fault-tolerance", "1");
-  cluster.runCommand("changes", "enable");
+  cluster.runCommand("changes", "enable", "--previous-values", "hot", "--previous-values", "a/");
   client = await Client.connect({ urls: cluster.listUrls() });
 });
 
@@ -48,6 +48,7 @@ test("the members of a batch are separate transactions, with their own values, d
   transactions.forEach(({ changes: [hot, other] }, index) => {
     const count = index + 1;
     assert.deepEqual([hot!.object!.json(), hot!.adds], [count, new Map([["sum", BigInt(count)]])]);
+    assert.deepEqual([hot!.previous!.json(), other?.previous], [index, undefined]);
     assert.equal(other?.deleted, [0, 1, 3].includes(count % 7) ? count % 7 === 0 : undefined);
     if (count % 7 === 3) assert.deepEqual(other!.object!.listRefs(""), [String(count)]);
   });
@@ -62,6 +63,7 @@ test("follow yields new transactions under its prefixes, until its signal is abo
   await client.update((tx) => (tx.put("a/1", "x"), tx.put("b/2", "")));
   const { changes, principal, time } = (await next).value as CommittedTransaction;
   assert.deepEqual([principal, changes.map(({ key }) => key)], ["-", ["a/1"]]);
+  assert.equal(changes[0]!.previous, null);
   assert.ok(Math.abs(time.getTime() - Date.now()) < 600_000);
   const last = feed.next();
   controller.abort();

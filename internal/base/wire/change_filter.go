@@ -18,8 +18,8 @@ import (
 const (
 	changeWritesField, changeAddsField, changeOriginField = 6, 7, 8
 
-	originWallTimeField, originPrincipalField, originMembersField = 1, 2, 3
-	originKeyHashesField, originListsKeysField                    = 5, 6
+	originWallTimeField, originPrincipalField, originMembersField    = 1, 2, 3
+	originKeyHashesField, originListsKeysField, originExclusionField = 5, 6, 8
 
 	memberWritesField, memberAddsField = 2, 3
 )

@@ -256,7 +256,7 @@ func (c *checker) checkGroupChanges(commit *Commit) {
 }
 
 func (c *checker) checkWrite(write *Write) {
-	c.require(write.Relocation == nil && len(write.Placement) == 0, "only servers set relocation and placement")
+	c.require(write.Relocation == nil && len(write.Placement) == 0 && write.Previous == nil, "only servers set relocation, placement and previous")
 	c.checkLimit("object size in bytes", len(write.Content), keyspace.MaxObjectBytes)
 	c.writtenBytes += len(write.Content)
 	c.require(len(write.RefEdits) == 0 || len(write.Content) == 0 && !write.Delete && !write.ClearCounters, "write has both ref_edits and a replacement")

@@ -1122,6 +1122,7 @@ type ShardState struct {
 	ChangePosition        *ChangePosition        `protobuf:"bytes,170,opt,name=change_position,json=changePosition,proto3" json:"change_position,omitempty"`           // after the last change (H7)
 	UnretainedTime        uint64                 `protobuf:"varint,171,opt,name=unretained_time,json=unretainedTime,proto3" json:"unretained_time,omitempty"`          // the highest time of a commit that is no change
 	ApplicationTime       *uint64                `protobuf:"varint,173,opt,name=application_time,json=applicationTime,proto3,oneof" json:"application_time,omitempty"` // the highest time of a change with a key outside the system prefix; unset: unknown
+	ExcludedTime          uint64                 `protobuf:"varint,174,opt,name=excluded_time,json=excludedTime,proto3" json:"excluded_time,omitempty"`                // the highest time of a commit that a retention has excluded
 	Retention             *RetentionEntry        `protobuf:"bytes,172,opt,name=retention,proto3" json:"retention,omitempty"`                                           // the last one
 	HasPlacedObjects      bool                   `protobuf:"varint,11,opt,name=has_placed_objects,json=hasPlacedObjects,proto3" json:"has_placed_objects,omitempty"`   // a relocation has committed on this shard
 	HasNoCounters         bool                   `protobuf:"varint,12,opt,name=has_no_counters,json=hasNoCounters,proto3" json:"has_no_counters,omitempty"`            // no counter has ever been stored on this shard
@@ -1219,6 +1220,13 @@ func (x *ShardState) GetUnretainedTime() uint64 {
 func (x *ShardState) GetApplicationTime() uint64 {
 	if x != nil && x.ApplicationTime != nil {
 		return *x.ApplicationTime
+	}
+	return 0
+}
+
+func (x *ShardState) GetExcludedTime() uint64 {
+	if x != nil {
+		return x.ExcludedTime
 	}
 	return 0
 }
@@ -1425,7 +1433,7 @@ const file_qgraph_wire_v1_disk_proto_rawDesc = "" +
 	"\x13configuration_index\x18\x05 \x01(\x04R\x12configurationIndex\x12I\n" +
 	"\x14configuration_ballot\x18\x06 \x01(\v2\x16.qgraph.wire.v1.BallotR\x13configurationBallot\x12.\n" +
 	"\x06suffix\x18\a \x03(\v2\x16.qgraph.wire.v1.AcceptR\x06suffix\x12\x1c\n" +
-	"\ttombstone\x18\b \x01(\bR\ttombstoneJ\x06\b\xaa\x01\x10\xab\x01\"\xa1\x05\n" +
+	"\ttombstone\x18\b \x01(\bR\ttombstoneJ\x06\b\xaa\x01\x10\xab\x01\"\xc7\x05\n" +
 	"\n" +
 	"ShardState\x12#\n" +
 	"\rlow_watermark\x18\x01 \x01(\x04R\flowWatermark\x126\n" +
@@ -1437,7 +1445,8 @@ const file_qgraph_wire_v1_disk_proto_rawDesc = "" +
 	" \x01(\x04R\x11highestCommitTime\x12H\n" +
 	"\x0fchange_position\x18\xaa\x01 \x01(\v2\x1e.qgraph.wire.v1.ChangePositionR\x0echangePosition\x12(\n" +
 	"\x0funretained_time\x18\xab\x01 \x01(\x04R\x0eunretainedTime\x12/\n" +
-	"\x10application_time\x18\xad\x01 \x01(\x04H\x00R\x0fapplicationTime\x88\x01\x01\x12=\n" +
+	"\x10application_time\x18\xad\x01 \x01(\x04H\x00R\x0fapplicationTime\x88\x01\x01\x12$\n" +
+	"\rexcluded_time\x18\xae\x01 \x01(\x04R\fexcludedTime\x12=\n" +
 	"\tretention\x18\xac\x01 \x01(\v2\x1e.qgraph.wire.v1.RetentionEntryR\tretention\x12,\n" +
 	"\x12has_placed_objects\x18\v \x01(\bR\x10hasPlacedObjects\x12&\n" +
 	"\x0fhas_no_counters\x18\f \x01(\bR\rhasNoCounters\x12\x18\n" +

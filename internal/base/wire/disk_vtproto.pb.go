@@ -446,6 +446,7 @@ func (m *ShardState) CloneVT() *ShardState {
 	r.HighestCommitTime = m.HighestCommitTime
 	r.ChangePosition = m.ChangePosition.CloneVT()
 	r.UnretainedTime = m.UnretainedTime
+	r.ExcludedTime = m.ExcludedTime
 	r.Retention = m.Retention.CloneVT()
 	r.HasPlacedObjects = m.HasPlacedObjects
 	r.HasNoCounters = m.HasNoCounters
@@ -1569,6 +1570,13 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExcludedTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExcludedTime))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.ApplicationTime != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ApplicationTime))
 		i--
@@ -2245,6 +2253,9 @@ func (m *ShardState) SizeVT() (n int) {
 	}
 	if m.ApplicationTime != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ApplicationTime))
+	}
+	if m.ExcludedTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExcludedTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5402,6 +5413,25 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ApplicationTime = &v
+		case 174:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcludedTime", wireType)
+			}
+			m.ExcludedTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExcludedTime |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

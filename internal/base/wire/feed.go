@@ -119,7 +119,11 @@ func (c *checker) checkFeed(request *FeedRequest) {
 	c.checkLimit("count of partitions", int(consumer.GetPartitionCount()), MaxFeedPartitions)
 	c.require(consumer.GetPartitionCount() <= 1 || !consumer.GetIsShared(), "a consumer cannot be both shared and partitioned")
 	c.require(len(consumer.GetOwner()) <= 64 && utf8.ValidString(consumer.GetOwner()), "owner is not the name of a principal")
-	for _, prefixes := range [][]string{request.Read.GetPrefixes(), request.Read.GetExcludedPrefixes(), consumer.GetPrefixes(), consumer.GetExcludedPrefixes()} {
+	c.checkFeedPrefixes(request.Read.GetPrefixes(), request.Read.GetExcludedPrefixes(), consumer.GetPrefixes(), consumer.GetExcludedPrefixes())
+}
+
+func (c *checker) checkFeedPrefixes(lists ...[]string) {
+	for _, prefixes := range lists {
 		c.checkLimit("count of prefixes", len(prefixes), MaxFeedPrefixes)
 		for _, prefix := range prefixes {
 			c.checkLimit("prefix size in bytes", len(prefix), keyspace.MaxKeyBytes)

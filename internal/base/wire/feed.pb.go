@@ -1275,9 +1275,10 @@ type FeedChange struct {
 	Key       string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	IsDeleted bool                   `protobuf:"varint,2,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"` // with its counters
 	IsWritten bool                   `protobuf:"varint,3,opt,name=is_written,json=isWritten,proto3" json:"is_written,omitempty"`
-	Content   []byte                 `protobuf:"bytes,4,opt,name=content,proto3" json:"content,omitempty"`  // if is_written: an encoded Content
-	Version   uint64                 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"` // of content; 0 if a later transaction of the same attempt has replaced it
-	Adds      []*CounterDelta        `protobuf:"bytes,6,rep,name=adds,proto3" json:"adds,omitempty"`        // ascending by counter
+	Content   []byte                 `protobuf:"bytes,4,opt,name=content,proto3" json:"content,omitempty"`   // if is_written: an encoded Content
+	Version   uint64                 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`  // of content; 0 if a later transaction of the same attempt has replaced it
+	Adds      []*CounterDelta        `protobuf:"bytes,6,rep,name=adds,proto3" json:"adds,omitempty"`         // ascending by counter
+	Previous  *PreviousBody          `protobuf:"bytes,9,opt,name=previous,proto3" json:"previous,omitempty"` // if is_deleted or is_written, and the retention keeps it; never with is_complete
 	// Only with ReadFeedRequest.is_complete:
 	Placement     []byte `protobuf:"bytes,7,opt,name=placement,proto3" json:"placement,omitempty"`             // if is_written or is_moved: an encoded Placement
 	IsMoved       bool   `protobuf:"varint,8,opt,name=is_moved,json=isMoved,proto3" json:"is_moved,omitempty"` // only placement has changed
@@ -1353,6 +1354,13 @@ func (x *FeedChange) GetVersion() uint64 {
 func (x *FeedChange) GetAdds() []*CounterDelta {
 	if x != nil {
 		return x.Adds
+	}
+	return nil
+}
+
+func (x *FeedChange) GetPrevious() *PreviousBody {
+	if x != nil {
+		return x.Previous
 	}
 	return nil
 }
@@ -1496,7 +1504,7 @@ var File_qgraph_wire_v1_feed_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x19qgraph/wire/v1/feed.proto\x12\x0eqgraph.wire.v1\x1a\x1fqgraph/wire/v1/change_log.proto\"\xa9\x03\n" +
+	"\x19qgraph/wire/v1/feed.proto\x12\x0eqgraph.wire.v1\x1a\x1fqgraph/wire/v1/change_log.proto\x1a qgraph/wire/v1/transaction.proto\"\xa9\x03\n" +
 	"\vFeedRequest\x123\n" +
 	"\x04read\x18\x01 \x01(\v2\x1f.qgraph.wire.v1.ReadFeedRequestR\x04read\x128\n" +
 	"\areceive\x18\x02 \x01(\v2\x1e.qgraph.wire.v1.ReceiveRequestR\areceive\x125\n" +
@@ -1614,7 +1622,7 @@ const file_qgraph_wire_v1_feed_proto_rawDesc = "" +
 	"\achanges\x18\x04 \x03(\v2\x1a.qgraph.wire.v1.FeedChangeR\achanges\x12\x1e\n" +
 	"\n" +
 	"annotation\x18\x05 \x01(\tR\n" +
-	"annotation\"\xfb\x01\n" +
+	"annotation\"\xb5\x02\n" +
 	"\n" +
 	"FeedChange\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
@@ -1624,7 +1632,8 @@ const file_qgraph_wire_v1_feed_proto_rawDesc = "" +
 	"is_written\x18\x03 \x01(\bR\tisWritten\x12\x18\n" +
 	"\acontent\x18\x04 \x01(\fR\acontent\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x120\n" +
-	"\x04adds\x18\x06 \x03(\v2\x1c.qgraph.wire.v1.CounterDeltaR\x04adds\x12\x1c\n" +
+	"\x04adds\x18\x06 \x03(\v2\x1c.qgraph.wire.v1.CounterDeltaR\x04adds\x128\n" +
+	"\bprevious\x18\t \x01(\v2\x1c.qgraph.wire.v1.PreviousBodyR\bprevious\x12\x1c\n" +
 	"\tplacement\x18\a \x01(\fR\tplacement\x12\x19\n" +
 	"\bis_moved\x18\b \x01(\bR\aisMoved\">\n" +
 	"\fCounterDelta\x12\x18\n" +
@@ -1676,8 +1685,9 @@ var file_qgraph_wire_v1_feed_proto_goTypes = []any{
 	(*PeerFeedRequest)(nil),      // 16: qgraph.wire.v1.PeerFeedRequest
 	(*ShardChangesResponse)(nil), // 17: qgraph.wire.v1.ShardChangesResponse
 	(*ChangeCopyResponse)(nil),   // 18: qgraph.wire.v1.ChangeCopyResponse
-	(*ShardChangesRequest)(nil),  // 19: qgraph.wire.v1.ShardChangesRequest
-	(*ChangeRange)(nil),          // 20: qgraph.wire.v1.ChangeRange
+	(*PreviousBody)(nil),         // 19: qgraph.wire.v1.PreviousBody
+	(*ShardChangesRequest)(nil),  // 20: qgraph.wire.v1.ShardChangesRequest
+	(*ChangeRange)(nil),          // 21: qgraph.wire.v1.ChangeRange
 }
 var file_qgraph_wire_v1_feed_proto_depIdxs = []int32{
 	3,  // 0: qgraph.wire.v1.FeedRequest.read:type_name -> qgraph.wire.v1.ReadFeedRequest
@@ -1698,14 +1708,15 @@ var file_qgraph_wire_v1_feed_proto_depIdxs = []int32{
 	13, // 15: qgraph.wire.v1.FeedPage.transactions:type_name -> qgraph.wire.v1.FeedTransaction
 	14, // 16: qgraph.wire.v1.FeedTransaction.changes:type_name -> qgraph.wire.v1.FeedChange
 	15, // 17: qgraph.wire.v1.FeedChange.adds:type_name -> qgraph.wire.v1.CounterDelta
-	19, // 18: qgraph.wire.v1.PeerFeedRequest.shard_changes:type_name -> qgraph.wire.v1.ShardChangesRequest
-	20, // 19: qgraph.wire.v1.PeerFeedRequest.copy:type_name -> qgraph.wire.v1.ChangeRange
-	1,  // 20: qgraph.wire.v1.PeerFeedRequest.consumer:type_name -> qgraph.wire.v1.FeedRequest
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	19, // 18: qgraph.wire.v1.FeedChange.previous:type_name -> qgraph.wire.v1.PreviousBody
+	20, // 19: qgraph.wire.v1.PeerFeedRequest.shard_changes:type_name -> qgraph.wire.v1.ShardChangesRequest
+	21, // 20: qgraph.wire.v1.PeerFeedRequest.copy:type_name -> qgraph.wire.v1.ChangeRange
+	1,  // 21: qgraph.wire.v1.PeerFeedRequest.consumer:type_name -> qgraph.wire.v1.FeedRequest
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_feed_proto_init() }
@@ -1714,6 +1725,7 @@ func file_qgraph_wire_v1_feed_proto_init() {
 		return
 	}
 	file_qgraph_wire_v1_change_log_proto_init()
+	file_qgraph_wire_v1_transaction_proto_init()
 	file_qgraph_wire_v1_feed_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

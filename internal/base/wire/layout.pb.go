@@ -332,13 +332,15 @@ func (x *Role) GetRanges() []string {
 
 // ChangeRetention limits each server's change log (H7). It is an entity of Metadata, which is absent if no changes are retained.
 type ChangeRetention struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MaxAgeMs      uint64                 `protobuf:"varint,1,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"` // in cluster time
-	MaxBytes      uint64                 `protobuf:"varint,2,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	Id            uint64                 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`                                            // in the entity: nonzero, and different after each request
-	KeepsExisting bool                   `protobuf:"varint,4,opt,name=keeps_existing,json=keepsExisting,proto3" json:"keeps_existing,omitempty"` // in a request: it has no effect if the cluster has a retention
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	MaxAgeMs         uint64                 `protobuf:"varint,1,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"` // in cluster time
+	MaxBytes         uint64                 `protobuf:"varint,2,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	Id               uint64                 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`                                                    // in the entity: nonzero, and different after each request
+	KeepsExisting    bool                   `protobuf:"varint,4,opt,name=keeps_existing,json=keepsExisting,proto3" json:"keeps_existing,omitempty"`         // in a request: it has no effect if the cluster has a retention
+	PreviousPrefixes []string               `protobuf:"bytes,5,rep,name=previous_prefixes,json=previousPrefixes,proto3" json:"previous_prefixes,omitempty"` // the changes of these keys have the body that they replace
+	ExcludedPrefixes []string               `protobuf:"bytes,6,rep,name=excluded_prefixes,json=excludedPrefixes,proto3" json:"excluded_prefixes,omitempty"` // an attempt that changes only these application keys is not retained
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ChangeRetention) Reset() {
@@ -397,6 +399,20 @@ func (x *ChangeRetention) GetKeepsExisting() bool {
 		return x.KeepsExisting
 	}
 	return false
+}
+
+func (x *ChangeRetention) GetPreviousPrefixes() []string {
+	if x != nil {
+		return x.PreviousPrefixes
+	}
+	return nil
+}
+
+func (x *ChangeRetention) GetExcludedPrefixes() []string {
+	if x != nil {
+		return x.ExcludedPrefixes
+	}
+	return nil
 }
 
 type ServerInfo struct {
@@ -1647,13 +1663,15 @@ const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\x04call\x18\x05 \x03(\tR\x04call\x12\x18\n" +
 	"\amonitor\x18\x06 \x01(\bR\amonitor\x12\x14\n" +
 	"\x05admin\x18\a \x01(\bR\x05admin\x12\x16\n" +
-	"\x06ranges\x18\b \x03(\tR\x06ranges\"\x83\x01\n" +
+	"\x06ranges\x18\b \x03(\tR\x06ranges\"\xdd\x01\n" +
 	"\x0fChangeRetention\x12\x1c\n" +
 	"\n" +
 	"max_age_ms\x18\x01 \x01(\x04R\bmaxAgeMs\x12\x1b\n" +
 	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\x04R\x02id\x12%\n" +
-	"\x0ekeeps_existing\x18\x04 \x01(\bR\rkeepsExisting\"\xb1\x01\n" +
+	"\x0ekeeps_existing\x18\x04 \x01(\bR\rkeepsExisting\x12+\n" +
+	"\x11previous_prefixes\x18\x05 \x03(\tR\x10previousPrefixes\x12+\n" +
+	"\x11excluded_prefixes\x18\x06 \x03(\tR\x10excludedPrefixes\"\xb1\x01\n" +
 	"\n" +
 	"ServerInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +

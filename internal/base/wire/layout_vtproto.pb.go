@@ -152,6 +152,16 @@ func (m *ChangeRetention) CloneVT() *ChangeRetention {
 	r.MaxBytes = m.MaxBytes
 	r.Id = m.Id
 	r.KeepsExisting = m.KeepsExisting
+	if rhs := m.PreviousPrefixes; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.PreviousPrefixes = tmpContainer
+	}
+	if rhs := m.ExcludedPrefixes; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ExcludedPrefixes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -992,6 +1002,24 @@ func (m *ChangeRetention) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ExcludedPrefixes) > 0 {
+		for iNdEx := len(m.ExcludedPrefixes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ExcludedPrefixes[iNdEx])
+			copy(dAtA[i:], m.ExcludedPrefixes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ExcludedPrefixes[iNdEx])))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
+	if len(m.PreviousPrefixes) > 0 {
+		for iNdEx := len(m.PreviousPrefixes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.PreviousPrefixes[iNdEx])
+			copy(dAtA[i:], m.PreviousPrefixes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PreviousPrefixes[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
 	}
 	if m.KeepsExisting {
 		i--
@@ -2512,6 +2540,18 @@ func (m *ChangeRetention) SizeVT() (n int) {
 	}
 	if m.KeepsExisting {
 		n += 2
+	}
+	if len(m.PreviousPrefixes) > 0 {
+		for _, s := range m.PreviousPrefixes {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.ExcludedPrefixes) > 0 {
+		for _, s := range m.ExcludedPrefixes {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4177,6 +4217,78 @@ func (m *ChangeRetention) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.KeepsExisting = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousPrefixes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.PreviousPrefixes = append(m.PreviousPrefixes, stringValue)
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcludedPrefixes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.ExcludedPrefixes = append(m.ExcludedPrefixes, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,8 +1,12 @@
 package wire
 
 import (
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
@@ -37,7 +41,10 @@ func (m *Metadata) SetChangeRetention(retention *ChangeRetention) {
 
 // EncodeEntity returns the value of the entity that has the limits of r from metadataVersion on.
 func (r *ChangeRetention) EncodeEntity(metadataVersion uint64) []byte {
-	return Encode(&ChangeRetention{MaxAgeMs: r.MaxAgeMs, MaxBytes: r.MaxBytes, Id: metadataVersion})
+	return Encode(&ChangeRetention{
+		MaxAgeMs: r.MaxAgeMs, MaxBytes: r.MaxBytes, Id: metadataVersion,
+		PreviousPrefixes: r.PreviousPrefixes, ExcludedPrefixes: r.ExcludedPrefixes,
+	})
 }
 
 // DecodeChangeRetention decodes the entity. Expiry is final, so a malformed value stands for the highest limits.
@@ -57,7 +64,7 @@ func (r *ChangeRetention) GetMaxAge() time.Duration {
 	return time.Duration(r.GetMaxAgeMs()) * time.Millisecond
 }
 
-// CheckLimits returns an error unless both limits of r are in their ranges.
+// CheckLimits returns an error unless both limits of r are in their ranges, and its prefixes are valid.
 func (r *ChangeRetention) CheckLimits() error {
 	if r.MaxAgeMs < uint64(MinRetentionAge.Milliseconds()) || r.MaxAgeMs > uint64(MaxRetentionAge.Milliseconds()) {
 		return fmt.Errorf("the maximum age of changes is %v, expected %v to %v", r.GetMaxAge(), MinRetentionAge, MaxRetentionAge)
@@ -65,5 +72,47 @@ func (r *ChangeRetention) CheckLimits() error {
 	if r.MaxBytes < MinRetentionBytes {
 		return fmt.Errorf("the maximum size of a change log is %d bytes, expected at least %d", r.MaxBytes, MinRetentionBytes)
 	}
+	var c checker
+	if c.checkFeedPrefixes(r.PreviousPrefixes, r.ExcludedPrefixes); c.failure != nil {
+		return errors.New(c.failure.Message)
+	}
 	return nil
+}
+
+// HasAnyPrefix reports whether key starts with one of prefixes.
+func HasAnyPrefix(key string, prefixes []string) bool {
+	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
+}
+
+// KeepsPrevious reports whether a change of key has the body that it replaces.
+func (r *ChangeRetention) KeepsPrevious(key string) bool {
+	return HasAnyPrefix(key, r.PreviousPrefixes) && !strings.HasPrefix(key, keyspace.SystemPrefix)
+}
+
+// ExcludesCommit reports whether commit changes application keys, and r excludes them all. Any other is retained whole.
+func (r *ChangeRetention) ExcludesCommit(commit *Commit) (isExcluded bool) {
+	isRetained := func(key string) bool {
+		if strings.HasPrefix(key, keyspace.SystemPrefix) {
+			return false
+		}
+		isExcluded = HasAnyPrefix(key, r.ExcludedPrefixes)
+		return !isExcluded
+	}
+	return len(r.ExcludedPrefixes) > 0 && !slices.ContainsFunc(commit.Parts, func(part *Part) bool {
+		return slices.ContainsFunc(part.Writes, func(write *Write) bool { return isRetained(write.Key) }) ||
+			slices.ContainsFunc(part.Adds, func(add *Add) bool { return isRetained(add.Key) })
+	}) && isExcluded
+}
+
+// PeekExcludingRetention returns ChangeOrigin.ExcludingRetentionId of an encoded origin.
+func PeekExcludingRetention(origin []byte) (id uint64) {
+	if len(origin) > 0 && origin[0]>>3 == originExclusionField {
+		id, _ = binary.Uvarint(origin[1:])
+	}
+	return id
+}
+
+// LogsReplacedBody reports whether the vote for w needs the stored body of its key, which then counts as rewritten.
+func (w *Write) LogsReplacedBody() bool {
+	return len(w.RefEdits) > 0 || w.Previous != nil && w.Relocation == nil
 }

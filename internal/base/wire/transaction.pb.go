@@ -733,8 +733,9 @@ type Write struct {
 	RefEdits []*RefEdit     `protobuf:"bytes,5,rep,name=ref_edits,json=refEdits,proto3" json:"ref_edits,omitempty"`
 	Indexing *WriteIndexing `protobuf:"bytes,50,opt,name=indexing,proto3" json:"indexing,omitempty"`
 	// Only servers set these.
-	Placement     []byte      `protobuf:"bytes,6,opt,name=placement,proto3" json:"placement,omitempty"` // an encoded Placement
-	Relocation    *Relocation `protobuf:"bytes,7,opt,name=relocation,proto3" json:"relocation,omitempty"`
+	Placement     []byte        `protobuf:"bytes,6,opt,name=placement,proto3" json:"placement,omitempty"` // an encoded Placement
+	Relocation    *Relocation   `protobuf:"bytes,7,opt,name=relocation,proto3" json:"relocation,omitempty"`
+	Previous      *PreviousBody `protobuf:"bytes,8,opt,name=previous,proto3" json:"previous,omitempty"` // see ChangeRetention.previous_prefixes; without relocation, the leader fills it in
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -825,6 +826,66 @@ func (x *Write) GetRelocation() *Relocation {
 	return nil
 }
 
+func (x *Write) GetPrevious() *PreviousBody {
+	if x != nil {
+		return x.Previous
+	}
+	return nil
+}
+
+// PreviousBody is the body that a write replaces.
+type PreviousBody struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Exists        bool                   `protobuf:"varint,1,opt,name=exists,proto3" json:"exists,omitempty"`
+	Content       []byte                 `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"` // an encoded Content
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PreviousBody) Reset() {
+	*x = PreviousBody{}
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PreviousBody) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PreviousBody) ProtoMessage() {}
+
+func (x *PreviousBody) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PreviousBody.ProtoReflect.Descriptor instead.
+func (*PreviousBody) Descriptor() ([]byte, []int) {
+	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PreviousBody) GetExists() bool {
+	if x != nil {
+		return x.Exists
+	}
+	return false
+}
+
+func (x *PreviousBody) GetContent() []byte {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
 // Relocation marks a write that moves an object, or changes its forwarding record (P1). With delete it
 // removes what the shard has of the key. Otherwise it installs the object.
 type Relocation struct {
@@ -839,7 +900,7 @@ type Relocation struct {
 
 func (x *Relocation) Reset() {
 	*x = Relocation{}
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +912,7 @@ func (x *Relocation) String() string {
 func (*Relocation) ProtoMessage() {}
 
 func (x *Relocation) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +925,7 @@ func (x *Relocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relocation.ProtoReflect.Descriptor instead.
 func (*Relocation) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{8}
+	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Relocation) GetTarget() uint32 {
@@ -906,7 +967,7 @@ type Counter struct {
 
 func (x *Counter) Reset() {
 	*x = Counter{}
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +979,7 @@ func (x *Counter) String() string {
 func (*Counter) ProtoMessage() {}
 
 func (x *Counter) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +992,7 @@ func (x *Counter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counter.ProtoReflect.Descriptor instead.
 func (*Counter) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{9}
+	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Counter) GetName() string {
@@ -968,7 +1029,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1041,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1054,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{10}
+	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Placement) GetGroup() uint64 {
@@ -1041,7 +1102,7 @@ type GroupChange struct {
 
 func (x *GroupChange) Reset() {
 	*x = GroupChange{}
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[11]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1114,7 @@ func (x *GroupChange) String() string {
 func (*GroupChange) ProtoMessage() {}
 
 func (x *GroupChange) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[11]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1127,7 @@ func (x *GroupChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChange.ProtoReflect.Descriptor instead.
 func (*GroupChange) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{11}
+	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GroupChange) GetKey() string {
@@ -1117,7 +1178,7 @@ type StoredObject struct {
 
 func (x *StoredObject) Reset() {
 	*x = StoredObject{}
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1190,7 @@ func (x *StoredObject) String() string {
 func (*StoredObject) ProtoMessage() {}
 
 func (x *StoredObject) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1203,7 @@ func (x *StoredObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredObject.ProtoReflect.Descriptor instead.
 func (*StoredObject) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{12}
+	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StoredObject) GetVersion() uint64 {
@@ -1184,7 +1245,7 @@ type Redirect struct {
 
 func (x *Redirect) Reset() {
 	*x = Redirect{}
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[13]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1257,7 @@ func (x *Redirect) String() string {
 func (*Redirect) ProtoMessage() {}
 
 func (x *Redirect) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[13]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1270,7 @@ func (x *Redirect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirect.ProtoReflect.Descriptor instead.
 func (*Redirect) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{13}
+	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Redirect) GetRead() *Read {
@@ -1236,7 +1297,7 @@ type RefEdit struct {
 
 func (x *RefEdit) Reset() {
 	*x = RefEdit{}
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[14]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1309,7 @@ func (x *RefEdit) String() string {
 func (*RefEdit) ProtoMessage() {}
 
 func (x *RefEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[14]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1322,7 @@ func (x *RefEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefEdit.ProtoReflect.Descriptor instead.
 func (*RefEdit) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{14}
+	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RefEdit) GetRef() *Ref {
@@ -1293,7 +1354,7 @@ type Add struct {
 
 func (x *Add) Reset() {
 	*x = Add{}
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[15]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1366,7 @@ func (x *Add) String() string {
 func (*Add) ProtoMessage() {}
 
 func (x *Add) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[15]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1379,7 @@ func (x *Add) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Add.ProtoReflect.Descriptor instead.
 func (*Add) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{15}
+	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Add) GetKey() string {
@@ -1374,7 +1435,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[16]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1447,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[16]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1460,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{16}
+	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Part) GetShard() uint32 {
@@ -1466,16 +1527,17 @@ type ChangeOrigin struct {
 	Members     []*BatchMember         `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
 	IsIndexOnly bool                   `protobuf:"varint,4,opt,name=is_index_only,json=isIndexOnly,proto3" json:"is_index_only,omitempty"` // from cluster version 3, alone: the part writes only index entries, and so is no change
 	// From cluster version 3: the feedcursor.HashKey of the keys that the other parts change, each in 4 big-endian bytes.
-	OtherKeyHashes []byte `protobuf:"bytes,5,opt,name=other_key_hashes,json=otherKeyHashes,proto3" json:"other_key_hashes,omitempty"`
-	ListsOtherKeys bool   `protobuf:"varint,6,opt,name=lists_other_keys,json=listsOtherKeys,proto3" json:"lists_other_keys,omitempty"`
-	Annotation     string `protobuf:"bytes,7,opt,name=annotation,proto3" json:"annotation,omitempty"` // see Commit
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	OtherKeyHashes       []byte `protobuf:"bytes,5,opt,name=other_key_hashes,json=otherKeyHashes,proto3" json:"other_key_hashes,omitempty"`
+	ListsOtherKeys       bool   `protobuf:"varint,6,opt,name=lists_other_keys,json=listsOtherKeys,proto3" json:"lists_other_keys,omitempty"`
+	Annotation           string `protobuf:"bytes,7,opt,name=annotation,proto3" json:"annotation,omitempty"`                                                    // see Commit
+	ExcludingRetentionId uint64 `protobuf:"varint,8,opt,name=excluding_retention_id,json=excludingRetentionId,proto3" json:"excluding_retention_id,omitempty"` // from cluster version 3, alone: that retention excludes the attempt, so it is no change
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ChangeOrigin) Reset() {
 	*x = ChangeOrigin{}
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[17]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1549,7 @@ func (x *ChangeOrigin) String() string {
 func (*ChangeOrigin) ProtoMessage() {}
 
 func (x *ChangeOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[17]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1562,7 @@ func (x *ChangeOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeOrigin.ProtoReflect.Descriptor instead.
 func (*ChangeOrigin) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{17}
+	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChangeOrigin) GetWallTimeUs() int64 {
@@ -1552,6 +1614,13 @@ func (x *ChangeOrigin) GetAnnotation() string {
 	return ""
 }
 
+func (x *ChangeOrigin) GetExcludingRetentionId() uint64 {
+	if x != nil {
+		return x.ExcludingRetentionId
+	}
+	return 0
+}
+
 // BatchMember is what one of the transactions of an attempt changes.
 type BatchMember struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1566,7 +1635,7 @@ type BatchMember struct {
 
 func (x *BatchMember) Reset() {
 	*x = BatchMember{}
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[18]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1647,7 @@ func (x *BatchMember) String() string {
 func (*BatchMember) ProtoMessage() {}
 
 func (x *BatchMember) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[18]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1660,7 @@ func (x *BatchMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchMember.ProtoReflect.Descriptor instead.
 func (*BatchMember) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{18}
+	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BatchMember) GetPrincipal() string {
@@ -1656,7 +1725,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[19]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1737,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[19]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1750,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{19}
+	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Commit) GetAttemptTime() uint64 {
@@ -1879,7 +1948,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[20]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +1960,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[20]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +1973,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{20}
+	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Failure) GetCode() Code {
@@ -2051,7 +2120,7 @@ type Endpoint struct {
 
 func (x *Endpoint) Reset() {
 	*x = Endpoint{}
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[21]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +2132,7 @@ func (x *Endpoint) String() string {
 func (*Endpoint) ProtoMessage() {}
 
 func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[21]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +2145,7 @@ func (x *Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
 func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{21}
+	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Endpoint) GetAddress() string {
@@ -2150,7 +2219,7 @@ const file_qgraph_wire_v1_transaction_proto_rawDesc = "" +
 	"\x06Totals\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12!\n" +
 	"\fnumber_count\x18\x02 \x01(\x04R\vnumberCount\x12\x10\n" +
-	"\x03sum\x18\x03 \x01(\tR\x03sum\"\xbd\x02\n" +
+	"\x03sum\x18\x03 \x01(\tR\x03sum\"\xf7\x02\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\fR\acontent\x12\x16\n" +
@@ -2161,7 +2230,11 @@ const file_qgraph_wire_v1_transaction_proto_rawDesc = "" +
 	"\tplacement\x18\x06 \x01(\fR\tplacement\x12:\n" +
 	"\n" +
 	"relocation\x18\a \x01(\v2\x1a.qgraph.wire.v1.RelocationR\n" +
-	"relocation\"\xa6\x01\n" +
+	"relocation\x128\n" +
+	"\bprevious\x18\b \x01(\v2\x1c.qgraph.wire.v1.PreviousBodyR\bprevious\"@\n" +
+	"\fPreviousBody\x12\x16\n" +
+	"\x06exists\x18\x01 \x01(\bR\x06exists\x12\x18\n" +
+	"\acontent\x18\x02 \x01(\fR\acontent\"\xa6\x01\n" +
 	"\n" +
 	"Relocation\x12\x1b\n" +
 	"\x06target\x18\x01 \x01(\rH\x00R\x06target\x88\x01\x01\x12\x18\n" +
@@ -2215,7 +2288,7 @@ const file_qgraph_wire_v1_transaction_proto_rawDesc = "" +
 	"\x05calls\x18\x0e \x03(\v2\x1a.qgraph.wire.v1.CallRecordR\x05calls\x12*\n" +
 	"\x0emeasured_bytes\x18\x06 \x01(\x04H\x00R\rmeasuredBytes\x88\x01\x01\x12\x16\n" +
 	"\x06origin\x18\r \x01(\fR\x06originB\x11\n" +
-	"\x0f_measured_bytes\"\x9d\x02\n" +
+	"\x0f_measured_bytes\"\xd3\x02\n" +
 	"\fChangeOrigin\x12 \n" +
 	"\fwall_time_us\x18\x01 \x01(\x03R\n" +
 	"wallTimeUs\x12\x1c\n" +
@@ -2226,7 +2299,8 @@ const file_qgraph_wire_v1_transaction_proto_rawDesc = "" +
 	"\x10lists_other_keys\x18\x06 \x01(\bR\x0elistsOtherKeys\x12\x1e\n" +
 	"\n" +
 	"annotation\x18\a \x01(\tR\n" +
-	"annotation\"\xa3\x01\n" +
+	"annotation\x124\n" +
+	"\x16excluding_retention_id\x18\b \x01(\x04R\x14excludingRetentionId\"\xa3\x01\n" +
 	"\vBatchMember\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12-\n" +
 	"\x06writes\x18\x02 \x03(\v2\x15.qgraph.wire.v1.WriteR\x06writes\x12'\n" +
@@ -2327,7 +2401,7 @@ func file_qgraph_wire_v1_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_qgraph_wire_v1_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_qgraph_wire_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_qgraph_wire_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_qgraph_wire_v1_transaction_proto_goTypes = []any{
 	(Code)(0),               // 0: qgraph.wire.v1.Code
 	(*Content)(nil),         // 1: qgraph.wire.v1.Content
@@ -2338,57 +2412,59 @@ var file_qgraph_wire_v1_transaction_proto_goTypes = []any{
 	(*ScanRequest)(nil),     // 6: qgraph.wire.v1.ScanRequest
 	(*Totals)(nil),          // 7: qgraph.wire.v1.Totals
 	(*Write)(nil),           // 8: qgraph.wire.v1.Write
-	(*Relocation)(nil),      // 9: qgraph.wire.v1.Relocation
-	(*Counter)(nil),         // 10: qgraph.wire.v1.Counter
-	(*Placement)(nil),       // 11: qgraph.wire.v1.Placement
-	(*GroupChange)(nil),     // 12: qgraph.wire.v1.GroupChange
-	(*StoredObject)(nil),    // 13: qgraph.wire.v1.StoredObject
-	(*Redirect)(nil),        // 14: qgraph.wire.v1.Redirect
-	(*RefEdit)(nil),         // 15: qgraph.wire.v1.RefEdit
-	(*Add)(nil),             // 16: qgraph.wire.v1.Add
-	(*Part)(nil),            // 17: qgraph.wire.v1.Part
-	(*ChangeOrigin)(nil),    // 18: qgraph.wire.v1.ChangeOrigin
-	(*BatchMember)(nil),     // 19: qgraph.wire.v1.BatchMember
-	(*Commit)(nil),          // 20: qgraph.wire.v1.Commit
-	(*Failure)(nil),         // 21: qgraph.wire.v1.Failure
-	(*Endpoint)(nil),        // 22: qgraph.wire.v1.Endpoint
-	(*WriteIndexing)(nil),   // 23: qgraph.wire.v1.WriteIndexing
-	(*CallRecord)(nil),      // 24: qgraph.wire.v1.CallRecord
-	(*CatalogMismatch)(nil), // 25: qgraph.wire.v1.CatalogMismatch
-	(*UniqueViolation)(nil), // 26: qgraph.wire.v1.UniqueViolation
+	(*PreviousBody)(nil),    // 9: qgraph.wire.v1.PreviousBody
+	(*Relocation)(nil),      // 10: qgraph.wire.v1.Relocation
+	(*Counter)(nil),         // 11: qgraph.wire.v1.Counter
+	(*Placement)(nil),       // 12: qgraph.wire.v1.Placement
+	(*GroupChange)(nil),     // 13: qgraph.wire.v1.GroupChange
+	(*StoredObject)(nil),    // 14: qgraph.wire.v1.StoredObject
+	(*Redirect)(nil),        // 15: qgraph.wire.v1.Redirect
+	(*RefEdit)(nil),         // 16: qgraph.wire.v1.RefEdit
+	(*Add)(nil),             // 17: qgraph.wire.v1.Add
+	(*Part)(nil),            // 18: qgraph.wire.v1.Part
+	(*ChangeOrigin)(nil),    // 19: qgraph.wire.v1.ChangeOrigin
+	(*BatchMember)(nil),     // 20: qgraph.wire.v1.BatchMember
+	(*Commit)(nil),          // 21: qgraph.wire.v1.Commit
+	(*Failure)(nil),         // 22: qgraph.wire.v1.Failure
+	(*Endpoint)(nil),        // 23: qgraph.wire.v1.Endpoint
+	(*WriteIndexing)(nil),   // 24: qgraph.wire.v1.WriteIndexing
+	(*CallRecord)(nil),      // 25: qgraph.wire.v1.CallRecord
+	(*CatalogMismatch)(nil), // 26: qgraph.wire.v1.CatalogMismatch
+	(*UniqueViolation)(nil), // 27: qgraph.wire.v1.UniqueViolation
 }
 var file_qgraph_wire_v1_transaction_proto_depIdxs = []int32{
 	2,  // 0: qgraph.wire.v1.Content.refs:type_name -> qgraph.wire.v1.Ref
-	15, // 1: qgraph.wire.v1.Write.ref_edits:type_name -> qgraph.wire.v1.RefEdit
-	23, // 2: qgraph.wire.v1.Write.indexing:type_name -> qgraph.wire.v1.WriteIndexing
-	9,  // 3: qgraph.wire.v1.Write.relocation:type_name -> qgraph.wire.v1.Relocation
-	10, // 4: qgraph.wire.v1.Relocation.counters:type_name -> qgraph.wire.v1.Counter
-	10, // 5: qgraph.wire.v1.StoredObject.counters:type_name -> qgraph.wire.v1.Counter
-	11, // 6: qgraph.wire.v1.StoredObject.placement:type_name -> qgraph.wire.v1.Placement
-	4,  // 7: qgraph.wire.v1.Redirect.read:type_name -> qgraph.wire.v1.Read
-	2,  // 8: qgraph.wire.v1.RefEdit.ref:type_name -> qgraph.wire.v1.Ref
-	4,  // 9: qgraph.wire.v1.Part.reads:type_name -> qgraph.wire.v1.Read
-	8,  // 10: qgraph.wire.v1.Part.writes:type_name -> qgraph.wire.v1.Write
-	16, // 11: qgraph.wire.v1.Part.adds:type_name -> qgraph.wire.v1.Add
-	5,  // 12: qgraph.wire.v1.Part.ranges:type_name -> qgraph.wire.v1.RangeRead
-	24, // 13: qgraph.wire.v1.Part.calls:type_name -> qgraph.wire.v1.CallRecord
-	19, // 14: qgraph.wire.v1.ChangeOrigin.members:type_name -> qgraph.wire.v1.BatchMember
-	8,  // 15: qgraph.wire.v1.BatchMember.writes:type_name -> qgraph.wire.v1.Write
-	16, // 16: qgraph.wire.v1.BatchMember.adds:type_name -> qgraph.wire.v1.Add
-	17, // 17: qgraph.wire.v1.Commit.parts:type_name -> qgraph.wire.v1.Part
-	12, // 18: qgraph.wire.v1.Commit.group_changes:type_name -> qgraph.wire.v1.GroupChange
-	19, // 19: qgraph.wire.v1.Commit.members:type_name -> qgraph.wire.v1.BatchMember
-	0,  // 20: qgraph.wire.v1.Failure.code:type_name -> qgraph.wire.v1.Code
-	3,  // 21: qgraph.wire.v1.Failure.items:type_name -> qgraph.wire.v1.Item
-	14, // 22: qgraph.wire.v1.Failure.redirects:type_name -> qgraph.wire.v1.Redirect
-	25, // 23: qgraph.wire.v1.Failure.catalog_mismatch:type_name -> qgraph.wire.v1.CatalogMismatch
-	26, // 24: qgraph.wire.v1.Failure.unique_violation:type_name -> qgraph.wire.v1.UniqueViolation
-	22, // 25: qgraph.wire.v1.Failure.unreachable_replicas:type_name -> qgraph.wire.v1.Endpoint
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	16, // 1: qgraph.wire.v1.Write.ref_edits:type_name -> qgraph.wire.v1.RefEdit
+	24, // 2: qgraph.wire.v1.Write.indexing:type_name -> qgraph.wire.v1.WriteIndexing
+	10, // 3: qgraph.wire.v1.Write.relocation:type_name -> qgraph.wire.v1.Relocation
+	9,  // 4: qgraph.wire.v1.Write.previous:type_name -> qgraph.wire.v1.PreviousBody
+	11, // 5: qgraph.wire.v1.Relocation.counters:type_name -> qgraph.wire.v1.Counter
+	11, // 6: qgraph.wire.v1.StoredObject.counters:type_name -> qgraph.wire.v1.Counter
+	12, // 7: qgraph.wire.v1.StoredObject.placement:type_name -> qgraph.wire.v1.Placement
+	4,  // 8: qgraph.wire.v1.Redirect.read:type_name -> qgraph.wire.v1.Read
+	2,  // 9: qgraph.wire.v1.RefEdit.ref:type_name -> qgraph.wire.v1.Ref
+	4,  // 10: qgraph.wire.v1.Part.reads:type_name -> qgraph.wire.v1.Read
+	8,  // 11: qgraph.wire.v1.Part.writes:type_name -> qgraph.wire.v1.Write
+	17, // 12: qgraph.wire.v1.Part.adds:type_name -> qgraph.wire.v1.Add
+	5,  // 13: qgraph.wire.v1.Part.ranges:type_name -> qgraph.wire.v1.RangeRead
+	25, // 14: qgraph.wire.v1.Part.calls:type_name -> qgraph.wire.v1.CallRecord
+	20, // 15: qgraph.wire.v1.ChangeOrigin.members:type_name -> qgraph.wire.v1.BatchMember
+	8,  // 16: qgraph.wire.v1.BatchMember.writes:type_name -> qgraph.wire.v1.Write
+	17, // 17: qgraph.wire.v1.BatchMember.adds:type_name -> qgraph.wire.v1.Add
+	18, // 18: qgraph.wire.v1.Commit.parts:type_name -> qgraph.wire.v1.Part
+	13, // 19: qgraph.wire.v1.Commit.group_changes:type_name -> qgraph.wire.v1.GroupChange
+	20, // 20: qgraph.wire.v1.Commit.members:type_name -> qgraph.wire.v1.BatchMember
+	0,  // 21: qgraph.wire.v1.Failure.code:type_name -> qgraph.wire.v1.Code
+	3,  // 22: qgraph.wire.v1.Failure.items:type_name -> qgraph.wire.v1.Item
+	15, // 23: qgraph.wire.v1.Failure.redirects:type_name -> qgraph.wire.v1.Redirect
+	26, // 24: qgraph.wire.v1.Failure.catalog_mismatch:type_name -> qgraph.wire.v1.CatalogMismatch
+	27, // 25: qgraph.wire.v1.Failure.unique_violation:type_name -> qgraph.wire.v1.UniqueViolation
+	23, // 26: qgraph.wire.v1.Failure.unreachable_replicas:type_name -> qgraph.wire.v1.Endpoint
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_transaction_proto_init() }
@@ -2398,18 +2474,18 @@ func file_qgraph_wire_v1_transaction_proto_init() {
 	}
 	file_qgraph_wire_v1_call_proto_init()
 	file_qgraph_wire_v1_index_proto_init()
-	file_qgraph_wire_v1_transaction_proto_msgTypes[8].OneofWrappers = []any{}
-	file_qgraph_wire_v1_transaction_proto_msgTypes[15].OneofWrappers = []any{}
+	file_qgraph_wire_v1_transaction_proto_msgTypes[9].OneofWrappers = []any{}
 	file_qgraph_wire_v1_transaction_proto_msgTypes[16].OneofWrappers = []any{}
-	file_qgraph_wire_v1_transaction_proto_msgTypes[19].OneofWrappers = []any{}
+	file_qgraph_wire_v1_transaction_proto_msgTypes[17].OneofWrappers = []any{}
 	file_qgraph_wire_v1_transaction_proto_msgTypes[20].OneofWrappers = []any{}
+	file_qgraph_wire_v1_transaction_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qgraph_wire_v1_transaction_proto_rawDesc), len(file_qgraph_wire_v1_transaction_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -51,7 +51,7 @@ func NewFailure(code Code, format string, arguments ...any) *Failure {
 // NewRewriteFailure refuses a transaction that would rewrite at least byteCount stored bytes.
 func NewRewriteFailure(byteCount uint64) *Failure {
 	return NewFailure(Code_CODE_TOO_LARGE,
-		"the transaction's reference edits, adds and moves rewrite at least %d bytes of stored objects and counters; the limit is %d",
+		"the transaction's reference edits, adds, moves and previous values rewrite at least %d bytes of stored objects and counters; the limit is %d",
 		byteCount, keyspace.MaxRewrittenBytes)
 }
 

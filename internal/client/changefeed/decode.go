@@ -17,6 +17,15 @@ func DecodeObject(change *wire.FeedChange) (*txn.Object, error) {
 	return &object, err
 }
 
+// DecodePrevious returns the object that change has deleted or replaced, which may be absent, or nil if that is not retained.
+func DecodePrevious(change *wire.FeedChange) (*txn.Object, error) {
+	if change.Previous == nil {
+		return nil, nil //nolint:nilnil // the retention need not keep it
+	}
+	object, err := txn.DecodeItem(&wire.Item{Key: change.Key, Content: change.Previous.Content, Absent: !change.Previous.Exists})
+	return &object, err
+}
+
 // DecodeAdds returns the deltas of change by counter, or nil.
 func DecodeAdds(change *wire.FeedChange) map[string]int64 {
 	if len(change.Adds) == 0 {

@@ -14,8 +14,10 @@ import (
 
 // Changes describes the change feed.
 type Changes struct {
-	MaxAgeSeconds float64 `json:"max_age_seconds"`
-	MaxBytes      uint64  `json:"max_bytes"`
+	MaxAgeSeconds    float64  `json:"max_age_seconds"`
+	MaxBytes         uint64   `json:"max_bytes"`
+	PreviousPrefixes []string `json:"previous_prefixes,omitempty"`
+	ExcludedPrefixes []string `json:"excluded_prefixes,omitempty"`
 	// LargestLogBytes is the size of the largest server's change log, which MaxBytes limits.
 	LargestLogBytes uint64 `json:"largest_log_bytes"`
 	// CopyingReplicaCount counts the replicas that still lack some retained changes.
@@ -36,6 +38,7 @@ func summarizeChanges(layout *wire.Layout, answers map[uint32]Answer) *Changes {
 		return nil
 	}
 	changes := &Changes{MaxAgeSeconds: layout.ChangeRetention.GetMaxAge().Seconds(), MaxBytes: layout.ChangeRetention.MaxBytes, Consumers: []Consumer{}}
+	changes.PreviousPrefixes, changes.ExcludedPrefixes = layout.ChangeRetention.PreviousPrefixes, layout.ChangeRetention.ExcludedPrefixes
 	for _, server := range slices.Sorted(maps.Keys(answers)) {
 		status := answers[server].Status
 		changes.LargestLogBytes = max(changes.LargestLogBytes, status.GetGauges()["change_log_bytes"])
@@ -66,6 +69,12 @@ func (c *Changes) writeText(text *strings.Builder) {
 	}
 	fmt.Fprintf(text, "changes: retained for %s; the largest log has %s of %s", formatSeconds(c.MaxAgeSeconds),
 		humanize.IBytes(c.LargestLogBytes), humanize.IBytes(c.MaxBytes))
+	if len(c.PreviousPrefixes) > 0 {
+		fmt.Fprintf(text, "; with previous values for %q", c.PreviousPrefixes)
+	}
+	if len(c.ExcludedPrefixes) > 0 {
+		fmt.Fprintf(text, "; without %q", c.ExcludedPrefixes)
+	}
 	if c.CopyingReplicaCount > 0 {
 		fmt.Fprintf(text, "; %d replicas are still copying theirs", c.CopyingReplicaCount)
 	}

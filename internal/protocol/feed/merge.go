@@ -117,6 +117,8 @@ func (m *merger) appendChanges(changes []*wire.FeedChange, writes []*wire.Write,
 		}
 		if changes = append(changes, change); m.isComplete {
 			change.Placement = write.Placement
+		} else {
+			change.Previous = write.Previous
 		}
 	}
 	for _, add := range adds {
@@ -153,15 +155,24 @@ func joinChanges(changes []*wire.FeedChange) []*wire.FeedChange {
 }
 
 // splitMembers returns the changes of each member. The last write of a key takes its content and version from
-// committed, the joined changes of the whole attempt.
+// committed, the joined changes of the whole attempt, and the first one its previous body.
 func (m *merger) splitMembers(members []*wire.BatchMember, committed []*wire.FeedChange) [][]*wire.FeedChange {
 	lastWrites := make(map[string]*wire.FeedChange, len(committed))
+	previousBodies := map[string]*wire.PreviousBody{}
+	for _, change := range committed {
+		if change.Previous != nil {
+			previousBodies[change.Key] = change.Previous
+		}
+	}
 	changes := make([][]*wire.FeedChange, len(members))
 	for i, member := range members {
 		changes[i] = joinChanges(m.appendChanges(nil, member.Writes, member.Adds, 0))
 		for _, change := range changes[i] {
-			if change.IsWritten || change.IsDeleted {
-				lastWrites[change.Key] = change
+			if !change.IsWritten && !change.IsDeleted {
+				continue
+			}
+			if lastWrites[change.Key], change.Previous = change, previousBodies[change.Key]; change.Previous != nil {
+				previousBodies[change.Key] = &wire.PreviousBody{Exists: change.IsWritten, Content: change.Content}
 			}
 		}
 	}

@@ -47,3 +47,15 @@ func (e *environment) refuseWithoutRetention(done func(*wire.Failure)) {
 		}
 	})
 }
+
+// checkExclusions refuses a read whose result would be wrong without the transactions that retention, which may be nil, excludes.
+func checkExclusions(retention *wire.ChangeRetention, request *wire.ReadFeedRequest) *wire.Failure {
+	switch excluded := retention.GetExcludedPrefixes(); {
+	case len(excluded) > 0 && request.IsComplete:
+		return wire.NewFailure(wire.Code_CODE_INVALID,
+			"a continuous backup or a standby needs every change, but the prefixes %q are not retained; run `qgraph changes enable` without --exclude-prefix", excluded)
+	case request.Key != "" && wire.HasAnyPrefix(request.Key, excluded):
+		return wire.NewFailure(wire.Code_CODE_INVALID, "the changes of key %q are not retained, because the prefixes %q are excluded", request.Key, excluded)
+	}
+	return nil
+}

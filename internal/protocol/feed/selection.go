@@ -2,7 +2,6 @@ package feed
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
@@ -15,7 +14,7 @@ type selection struct {
 }
 
 func (s *selection) contains(key string) bool {
-	return (s.key == "" || key == s.key) && hasAnyPrefix(key, s.prefixes) && !hasAnyPrefix(key, s.excludedPrefixes)
+	return (s.key == "" || key == s.key) && wire.HasAnyPrefix(key, s.prefixes) && !wire.HasAnyPrefix(key, s.excludedPrefixes)
 }
 
 // selectChanges returns t with only the changes of the keys in s. It has no keys if there are none.
@@ -66,18 +65,9 @@ func newConsumerSelection(stored *wire.Consumer) selection {
 
 func checkPrefixes(caller *wire.FeedCaller, prefixes []string) *wire.Failure {
 	for _, prefix := range prefixes {
-		if !caller.GetIsAdmin() && !hasAnyPrefix(prefix, caller.GetReadablePrefixes()) {
+		if !caller.GetIsAdmin() && !wire.HasAnyPrefix(prefix, caller.GetReadablePrefixes()) {
 			return wire.NewFailure(wire.Code_CODE_PERMISSION_DENIED, "%q may not read the changes of prefix %q", caller.GetName(), prefix)
 		}
 	}
 	return nil
-}
-
-func hasAnyPrefix(key string, prefixes []string) bool {
-	for _, prefix := range prefixes {
-		if strings.HasPrefix(key, prefix) {
-			return true
-		}
-	}
-	return false
 }

@@ -9,6 +9,7 @@
 package feed
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/committime"
@@ -253,7 +254,7 @@ func (s *Service) serveRead(request *wire.FeedRequest, isAbandoned func() bool, 
 	if r.selection, failure = newSelection(request.Caller, request.Read); failure == nil && request.Read.Through != "" {
 		r.through, failure = s.parseCursor(request.Read.Through)
 	}
-	if failure != nil {
+	if failure = cmp.Or(failure, checkExclusions(s.Process.ChangeRetention, request.Read)); failure != nil {
 		reply(&wire.Response{Failure: failure})
 		return
 	}

@@ -106,6 +106,9 @@ func (s *source) answerRequest(request sourceRequest, proposed committime.Time, 
 			return
 		}
 		summary.UnretainedTime = max(summary.UnretainedTime, s.Log.GetShard(shard).GetUnretainedTime(request.MayOmitSystemKeys))
+		if !request.MayOmitSystemKeys {
+			summary.UnretainedTime = max(summary.UnretainedTime, s.Log.GetShard(shard).GetExcludedTime())
+		}
 	}
 	if summary.UnretainedTime > request.After || summary.Through <= request.After {
 		reply(nil)

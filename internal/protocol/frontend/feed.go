@@ -25,9 +25,16 @@ func (h *Frontend) serveFeed(s *session, request *wire.Request) {
 	h.ServeFeed(feed, func() bool { return s.isClosed }, func(response *wire.Response) { h.sessions.sendResponse(s, id, response) })
 }
 
-// attachOrigin marks every part of commit as retained (H7). The first part with a change also gets the principal, the annotation and the members.
+// attachOrigin marks every part of commit as retained or excluded (H7). The first part with a change also gets the principal, the annotation and the members.
 // A replica of cluster version 2 would count a part with only index entries as a change, so such a part is marked from version 3.
 func (cs *commitService) attachOrigin(s *session, commit *wire.Commit) {
+	if retention := cs.process.ChangeRetention; retention.ExcludesCommit(commit) {
+		excluded := wire.Encode(&wire.ChangeOrigin{ExcludingRetentionId: retention.Id})
+		for _, part := range commit.Parts {
+			part.Origin = excluded
+		}
+		return
+	}
 	origin := wire.ChangeOrigin{WallTimeUs: cs.process.GetWallTime()}
 	timeBytes := origin.SizeVT()
 	origin.Members, origin.Principal = commit.Members, cmp.Or(commit.Principal, s.principal)

@@ -150,7 +150,8 @@ func (cs *commitService) readForPlan(op *operation, plan *relocation.Plan, reads
 }
 
 func (cs *commitService) applyPlan(op *operation, plan *relocation.Plan) {
-	switch result, failure := plan.Apply(); {
+	result, failure := plan.Apply()
+	switch requestPreviousValues(cs.process.ChangeRetention, plan.Commit); {
 	case failure != nil:
 		cs.refuseAfterValidation(op, result.MoveReads, failure)
 	case result.Absent != nil:

@@ -1,8 +1,6 @@
 package frontend
 
 import (
-	"slices"
-
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/relocation"
@@ -15,7 +13,7 @@ func (cs *commitService) needsMeasurement(commit *wire.Commit) bool {
 	for _, part := range commit.Parts {
 		maxBytes += len(part.Adds) * keyspace.MaxCounterSetBytes
 		for _, write := range part.Writes {
-			if len(write.RefEdits) > 0 {
+			if write.LogsReplacedBody() {
 				maxBytes += keyspace.MaxObjectBytes
 			}
 		}
@@ -27,7 +25,12 @@ func (cs *commitService) needsMeasurement(commit *wire.Commit) bool {
 func (cs *commitService) measureAndCommit(op *operation, commit *wire.Commit, plan relocation.Result) {
 	calls := make([]call, len(commit.Parts))
 	for i, part := range commit.Parts {
-		edits := slices.DeleteFunc(slices.Clone(part.Writes), func(write *wire.Write) bool { return len(write.RefEdits) == 0 })
+		var edits []*wire.Write
+		for _, write := range part.Writes {
+			if write.LogsReplacedBody() {
+				edits = append(edits, &wire.Write{Key: write.Key, RefEdits: write.RefEdits, Previous: write.Previous})
+			}
+		}
 		calls[i].request.Shard, calls[i].request.Measure = part.Shard, &wire.Part{Writes: edits, Adds: part.Adds}
 	}
 	cs.calls.startCalls(op.session, calls, false, func(response *wire.Response) {

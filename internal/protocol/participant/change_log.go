@@ -10,7 +10,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
-var originMissing = &wire.Failure{Code: wire.Code_CODE_RETRY, Message: "the attempt began before its server knew that changes are retained"}
+var originMissing = &wire.Failure{Code: wire.Code_CODE_RETRY, Message: "the attempt began before its server knew which changes are retained"}
 
 // logChange adds a commit that is being applied to the change log (H7). Its vote tells whether it is retained, so all
 // replicas agree whatever retention they know of.
@@ -19,12 +19,25 @@ func (s *Shard) logChange(v *wire.Vote, commitTime committime.Time, version uint
 	switch {
 	case len(part.Origin) == 0:
 		s.changes.SkipCommit(commitTime)
+	case wire.PeekExcludingRetention(part.Origin) != 0:
+		s.changes.ExcludeCommit(commitTime)
 	case bytes.Equal(part.Origin, wire.IndexOnlyOrigin), len(part.Writes) == 1 && part.Writes[0].Key == keyspace.ConsumerTableKey:
 	case len(part.Writes)+len(part.Adds) > 0:
 		s.changes.Append(&wire.LoggedChange{
 			CommitTime: commitTime, Index: s.replica.GetAppliedIndex(), AttemptTime: v.AttemptTime, AttemptNonce: v.AttemptNonce,
 			Version: version, Writes: selectLoggedWrites(part.Writes), Adds: part.Adds, Origin: part.Origin,
 		})
+	}
+}
+
+// addPreviousValues takes a Prepare that has its locks and its rewritten items.
+func addPreviousValues(r *request) {
+	for i, write := range r.prepare.Part.Writes {
+		if write.Previous != nil && write.Relocation == nil {
+			_, objects, _ := r.lockOwner.SplitEntries(r.prepare.Part)
+			replaced := getReplacedBody(objects[i])
+			write.Previous = &wire.PreviousBody{Exists: replaced.Exists, Content: bytes.Clone(replaced.Content)}
+		}
 	}
 }
 

@@ -59,7 +59,7 @@ func (p *preparer) evaluatePrepare(r *request) {
 		p.requests.refuse(r, wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "%s", layout.DescribeRefusal()))
 		return
 	}
-	if len(part.Origin) == 0 && p.log.retainsChanges() {
+	if p.log.refusesOrigin(part.Origin) {
 		p.requests.refuse(r, originMissing)
 		return
 	}
@@ -80,6 +80,7 @@ func (p *preparer) evaluatePrepare(r *request) {
 		return
 	}
 	if p.resolveRefEdits(r) && p.indexes.checkEntries(r) {
+		addPreviousValues(r)
 		p.appendVote(r)
 	}
 }

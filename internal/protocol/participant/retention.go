@@ -19,6 +19,14 @@ func (vl *voteLog) retainsChanges() bool {
 	return vl.loggedRetention.RetentionId != 0
 }
 
+// refusesOrigin reports whether a vote with origin, which may be empty, would omit a change that a newer retention may keep.
+func (vl *voteLog) refusesOrigin(origin []byte) bool {
+	if id := wire.PeekExcludingRetention(origin); id != 0 {
+		return id < max(vl.executor.Process.ChangeRetention.GetId(), vl.loggedRetention.GetRetentionId())
+	}
+	return len(origin) == 0 && vl.retainsChanges()
+}
+
 // logRetention appends the server's retention if that is newer than the log's.
 func (vl *voteLog) logRetention() {
 	process, logged := vl.executor.Process, vl.loggedRetention

@@ -7,8 +7,8 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
-// A vote logs the whole content of each object whose references it edits, and its commit entry logs all
-// counters of each object that it adds to. A client does not know these rewritten bytes, so the leader
+// A vote logs the whole content of each object whose references it edits or whose previous value it keeps, and its commit
+// entry logs all counters of each object that it adds to. A client does not know these rewritten bytes, so the leader
 // limits them before it votes. The front end limits their sum over the shards (protocol/frontend/measure.go).
 
 // allAddGroups iterates over the runs of part's adds on one object. A commit entry has one set of
@@ -38,7 +38,7 @@ func isWide(part *wire.Part) bool {
 func appendRewrittenItems(items []storedItem, h *lockOwner, part *wire.Part) []storedItem {
 	_, writes, _ := h.SplitEntries(part)
 	for i, o := range writes {
-		if len(part.Writes[i].RefEdits) > 0 {
+		if part.Writes[i].LogsReplacedBody() {
 			items = append(items, storedItem{o, ""})
 		}
 	}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -50,12 +51,17 @@ func (e epoch) convertTransactions(page *wire.FeedPage) (converted []*qgraphv1.C
 		}
 		for _, change := range t.Changes {
 			object, err := changefeed.DecodeObject(change)
-			if err != nil {
+			previous, previousErr := changefeed.DecodePrevious(change)
+			if err = cmp.Or(err, previousErr); err != nil {
 				return nil, err
 			}
 			message := &qgraphv1.Change{Key: change.Key, Deleted: change.IsDeleted, Adds: changefeed.DecodeAdds(change)}
 			if object != nil {
 				message.Object = e.convertObjects(*object)[0]
+			}
+			if previous != nil {
+				message.Previous = e.convertObjects(*previous)[0]
+				message.Previous.Version = ""
 			}
 			next.Changes = append(next.Changes, message)
 		}

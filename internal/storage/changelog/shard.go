@@ -16,9 +16,10 @@ type Shard struct {
 	log    *Log
 	number uint32
 
-	// The replica's chosen log determines these three.
+	// The replica's chosen log determines these four.
 	position        position
 	unretainedTime  committime.Time
+	excludedTime    committime.Time
 	applicationTime committime.Time // at least that of each change with a key outside keyspace.SystemPrefix
 	isRetired       bool            // the server has deleted its replica
 
@@ -32,6 +33,7 @@ type Shard struct {
 
 // CaptureState adds the replicated state of s to state.
 func (s *Shard) CaptureState(state *wire.ShardState) {
+	state.ExcludedTime = s.excludedTime
 	if state.UnretainedTime = s.unretainedTime; s.position.count > 0 {
 		state.ChangePosition, state.ApplicationTime = s.position.encode(), new(s.applicationTime)
 	}
@@ -40,7 +42,7 @@ func (s *Shard) CaptureState(state *wire.ShardState) {
 // RestoreState follows a change of the replica to state, which may be nil.
 func (s *Shard) RestoreState(state *wire.ShardState) {
 	s.position, s.unretainedTime = decodePosition(state.GetChangePosition()), state.GetUnretainedTime()
-	s.isRetired, s.applicationTime = state == nil, s.position.highestTime
+	s.isRetired, s.applicationTime, s.excludedTime = state == nil, s.position.highestTime, state.GetExcludedTime()
 	if state != nil && state.ApplicationTime != nil {
 		s.applicationTime = *state.ApplicationTime
 	}
@@ -51,6 +53,14 @@ func (s *Shard) RestoreState(state *wire.ShardState) {
 func (s *Shard) SkipCommit(commitTime committime.Time) {
 	s.unretainedTime = max(s.unretainedTime, commitTime)
 }
+
+// ExcludeCommit records that the replica has applied a commit that the retention excludes.
+func (s *Shard) ExcludeCommit(commitTime committime.Time) {
+	s.excludedTime = max(s.excludedTime, commitTime)
+}
+
+// GetExcludedTime returns the time of the last such commit. A backup cannot continue from before it.
+func (s *Shard) GetExcludedTime() committime.Time { return s.excludedTime }
 
 // Append adds the next change that the replica has applied. It does not keep change.
 func (s *Shard) Append(change *wire.LoggedChange) {

@@ -29,7 +29,7 @@ func (l *Load) RecordFeed(after uint64, pages []FeedPage) {
 		for _, t := range page.Transactions {
 			cursor, changes := l.codec.decodeCursor(t.Cursor), l.codec.decodeChanges(t.Changes)
 			if cursor.Time <= feed.Through && len(changes) > 0 {
-				feed.Transactions = append(feed.Transactions, model.FeedTransaction{Attempt: cursor.AttemptNonce, Changes: changes})
+				feed.Transactions = append(feed.Transactions, model.FeedTransaction{Attempt: cursor.AttemptNonce, Annotation: t.Annotation, Changes: changes})
 			}
 		}
 	}

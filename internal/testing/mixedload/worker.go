@@ -84,8 +84,16 @@ type request struct {
 	idempotencyKey int // 0 means none
 }
 
+// getAnnotation returns none for every other request.
+func (q request) getAnnotation() string {
+	if q.seed%2 == 0 {
+		return ""
+	}
+	return fmt.Sprint("user ", q.seed%1000)
+}
+
 func (q request) buildOptions(stats *txn.Stats) txn.Options {
-	options := txn.Options{ReadOnly: q.isView, IsBackground: q.seed%16 == 1, Stats: stats}
+	options := txn.Options{ReadOnly: q.isView, IsBackground: q.seed%16 == 1, Annotation: q.getAnnotation(), Stats: stats}
 	if q.idempotencyKey != 0 {
 		options.IdempotencyKey, options.HasIdempotencyKey = fmt.Sprint("request/", q.idempotencyKey), true
 	}
@@ -111,7 +119,7 @@ type run struct {
 func (w *Worker) startRun(q request, isReplayed bool) *run {
 	l := w.load
 	r := &run{load: l, client: w.client, random: newRandom(q.seed), isView: q.isView}
-	r.IsUpdate = !q.isView
+	r.IsUpdate, r.Annotation = !q.isView, q.getAnnotation()
 	r.Name, r.StartTime, r.EndTime = "T"+strconv.Itoa(len(l.runs)), l.config.GetTime(), math.MaxInt64
 	r.result = r.Name
 	if q.idempotencyKey != 0 {

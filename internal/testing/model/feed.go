@@ -23,8 +23,9 @@ type FeedEnd struct {
 
 // FeedTransaction is one transaction of the change feed.
 type FeedTransaction struct {
-	Attempt uint64
-	Changes []Change
+	Attempt    uint64
+	Annotation string
+	Changes    []Change
 }
 
 // Change deletes an object if IsDeleted, then writes Body if that exists, and then adds Deltas.
@@ -67,6 +68,9 @@ func (o *serialOrder) checkFeed(feed *Feed) error {
 		index := indexes[0]
 		if err := o.checkChanges(index, t.Changes); err != nil {
 			return fmt.Errorf("%w:\n  %v", err, o.commits[index].Transaction)
+		}
+		if expected := o.commits[index].Annotation; t.Annotation != expected {
+			return fmt.Errorf("a transaction has the annotation %q, expected %q:\n  %v", t.Annotation, expected, o.commits[index].Transaction)
 		}
 		for _, earlier := range delivered {
 			if earlier > index && o.commits[earlier].accesses.conflictsWith(o.commits[index].accesses) {

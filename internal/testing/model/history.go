@@ -66,6 +66,8 @@ type Transaction struct {
 	// IsUpdate is set unless the run is a view. An update in a batch reads the writes of earlier members, also if it
 	// then writes nothing.
 	IsUpdate bool
+	// Annotation is what the change feed must show with the writes.
+	Annotation string
 }
 
 func (t *Transaction) String() string {

@@ -54,6 +54,8 @@ var Bugs = []Bug{
 	{"feed_shows_system_keys", "protocol/feed/merge.go", "(!m.isComplete || index.IsEntryKey(key))", "index.IsEntryKey(key)"},
 	{"partition_lacks_origin", "protocol/frontend/feed.go", "origin.ListOtherKeys(commit.Parts, commit.Parts[index])", "origin.ListOtherKeys(nil, nil)"},
 	{"key_index_ends_early", "storage/changelog/key_index.go", " + s.getSlotWidth() - 1}", "}"},
+	{"previous_ignores_members", "protocol/feed/merge.go", "previousBodies[change.Key]; change.Previous != nil {", "previousBodies[change.Key]; false {"},
+	{"leader_accepts_stale_exclusion", "protocol/participant/retention.go", "return id < max(", "return false && id < max("},
 	{"feed_merges_batch", "protocol/frontend/commits.go", "commit.OmitsMembers && cs.process.ChangeRetention != nil {", "commit.Members = nil; false {"},
 	{"member_replaces_listed_edit", "client/txn/member_changes.go", "e.inherited.kind == changeEdit || ", ""},
 	{"shared_consumer_ignores_keys", "protocol/feed/consumer.go", "blockedKeys[hash] = true", "blockedKeys[hash] = false"},

@@ -68,6 +68,9 @@ func (c *config) drawFeed(r random) {
 			c.feed.partitionCount = drawElement[uint32](r, 0, 2, 3)
 		}
 	}
+	if !c.feed.mayExpire && c.feed.startsAt == 0 && !c.mixedLoad.UsesSizeLimits && c.feed.consumerWorkerCount%2 == 0 {
+		c.feed.retention.PreviousPrefixes = []string{""}
+	}
 	if c.feed.mayExpire && c.feed.retention.MaxBytes != 32<<10 {
 		c.feed.raisedAfter = c.faultPhase * 2 / 3
 	}
@@ -177,6 +180,12 @@ func (s *simulation) finishFeed() {
 	for _, t := range transactions {
 		if cursor, _, _ := feedcursor.Parse(t.Cursor); cursor.Member > 0 {
 			s.counters["sim_batch_members_in_feed"]++
+		}
+	}
+	if len(s.config.feed.retention.PreviousPrefixes) > 0 {
+		checkedCount, err := checkPreviousValues(transactions)
+		if s.counters["sim_previous_values"] += checkedCount; err != nil {
+			s.failf("%w", err)
 		}
 	}
 	for _, selected := range s.selectedFeeds {

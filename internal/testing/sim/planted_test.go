@@ -32,6 +32,7 @@ var quickerTests = map[string]string{
 	"expiry_time_is_not_shared":         "TestServersAgreeOnTheExpiryTime",
 	"expiry_trusts_cached_retention":    "TestServersWithoutShard0ApplyNoStaleSizeLimit",
 	"leader_ignores_logged_retention":   "TestServerWithAStaleRetentionExpiresNoChange",
+	"leader_accepts_stale_exclusion":    "TestServerWithAStaleExclusionOmitsNoChange",
 	"index_entries_are_changes":         "TestIndexEntriesDoNotFillTheChangeLog",
 	"expiry_keeps_cursors":              "TestCursorBeforeAMissingCommitExpires",
 

@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file qgraph/wire/v1/transaction.proto.
  */
 export const file_qgraph_wire_v1_transaction: GenFile = /*@__PURE__*/
-  fileDesc("CiBxZ3JhcGgvd2lyZS92MS90cmFuc2FjdGlvbi5wcm90bxIOcWdyYXBoLndpcmUudjEiOwoHQ29udGVudBINCgV2YWx1ZRgBIAEoDBIhCgRyZWZzGAIgAygLMhMucWdyYXBoLndpcmUudjEuUmVmIiEKA1JlZhINCgVsYWJlbBgBIAEoCRILCgNrZXkYAiABKAki0QEKBEl0ZW0SCwoDa2V5GAEgASgJEg8KB2NvdW50ZXIYAiABKAkSDwoHdmVyc2lvbhgDIAEoBBIOCgZhYnNlbnQYBCABKAgSDwoHY29udGVudBgFIAEoDBIVCg1jb3VudGVyX3ZhbHVlGAYgASgSEg0KBWNsb2NrGAcgASgMEhIKCnJlYWRfaW5kZXgYCCABKAQSCwoDaG90GAkgASgIEhoKEnNwZWN1bGF0aXZlX2JhbGxvdBgKIAEoBhIQCghsb2NhdGlvbhgMIAEoDUoECAsQDCJhCgRSZWFkEgsKA2tleRgBIAEoCRIPCgdjb3VudGVyGAIgASgJEg8KB3ZlcnNpb24YAyABKAQSDgoGYWJzZW50GAQgASgIEhoKEnNwZWN1bGF0aXZlX2JhbGxvdBgFIAEoBiJlCglSYW5nZVJlYWQSDQoFc3RhcnQYASABKAkSCwoDZW5kGAIgASgJEhQKDGxlYWRlcl9pbmRleBgDIAEoBBIUCgxjaGFuZ2VfY291bnQYBCABKAQSEAoIaXNfcXVlcnkYFCABKAgimAIKC1NjYW5SZXF1ZXN0Eg0KBXNoYXJkGAEgASgNEg0KBXN0YXJ0GAIgASgJEgsKA2VuZBgDIAEoCRIXCg9jYXRhbG9nX3ZlcnNpb24YMiABKAQSDQoFbGltaXQYBCABKA0SEgoKdGltZW91dF9tcxgFIAEoDRITCgt0cmFuc2FjdGlvbhgGIAEoBhIeChZ0aHJvdWdoX3Nlc3Npb25fc2VydmVyGAcgASgIEhIKCmlzX3JldmVyc2UYFCABKAgSFwoPbGlzdHNfZGlyZWN0b3J5GBUgASgIEhMKC2NvdW50c19vbmx5GBYgASgIEhUKDXZlcnNpb25zX29ubHkYFyABKAgSFAoMc3VtbWVkX2ZpZWxkGBggASgNIjoKBlRvdGFscxINCgVjb3VudBgBIAEoBBIUCgxudW1iZXJfY291bnQYAiABKAQSCwoDc3VtGAMgASgJIu0BCgVXcml0ZRILCgNrZXkYASABKAkSDwoHY29udGVudBgCIAEoDBIOCgZkZWxldGUYAyABKAgSFgoOY2xlYXJfY291bnRlcnMYBCABKAgSKgoJcmVmX2VkaXRzGAUgAygLMhcucWdyYXBoLndpcmUudjEuUmVmRWRpdBIvCghpbmRleGluZxgyIAEoCzIdLnFncmFwaC53aXJlLnYxLldyaXRlSW5kZXhpbmcSEQoJcGxhY2VtZW50GAYgASgMEi4KCnJlbG9jYXRpb24YByABKAsyGi5xZ3JhcGgud2lyZS52MS5SZWxvY2F0aW9uIn4KClJlbG9jYXRpb24SEwoGdGFyZ2V0GAEgASgNSACIAQESDwoHdmVyc2lvbhgCIAEoBBIpCghjb3VudGVycxgDIAMoCzIXLnFncmFwaC53aXJlLnYxLkNvdW50ZXISFAoMaXNfcmVjcmVhdGVkGAQgASgIQgkKB190YXJnZXQiNwoHQ291bnRlchIMCgRuYW1lGAEgASgJEg0KBXZhbHVlGAIgASgSEg8KB3ZlcnNpb24YAyABKAQiXwoJUGxhY2VtZW50Eg0KBWdyb3VwGAEgASgGEhMKC2lzX2RlY2xhcmVkGAIgASgIEhYKDnByZXZpb3VzX2dyb3VwGAMgASgHEhYKDnJldmVyc2FsX2NvdW50GAQgASgNImQKC0dyb3VwQ2hhbmdlEgsKA2tleRgBIAEoCRINCgVncm91cBgCIAEoBhITCgtpc19kZWNsYXJlZBgDIAEoCBISCgppc19pbml0aWFsGAQgASgIEhAKCGlzX2V4YWN0GAUgASgIIokBCgxTdG9yZWRPYmplY3QSDwoHdmVyc2lvbhgBIAEoBBIPCgdjb250ZW50GAIgASgMEikKCGNvdW50ZXJzGAMgAygLMhcucWdyYXBoLndpcmUudjEuQ291bnRlchIsCglwbGFjZW1lbnQYBCABKAsyGS5xZ3JhcGgud2lyZS52MS5QbGFjZW1lbnQiPQoIUmVkaXJlY3QSIgoEcmVhZBgBIAEoCzIULnFncmFwaC53aXJlLnYxLlJlYWQSDQoFc2hhcmQYAiABKA0iOwoHUmVmRWRpdBIgCgNyZWYYASABKAsyEy5xZ3JhcGgud2lyZS52MS5SZWYSDgoGcmVtb3ZlGAIgASgIImYKA0FkZBILCgNrZXkYASABKAkSDwoHY291bnRlchgCIAEoCRINCgVkZWx0YRgDIAEoEhIQCgNtaW4YBCABKBJIAIgBARIQCgNtYXgYBSABKBJIAYgBAUIGCgRfbWluQgYKBF9tYXgimgIKBFBhcnQSDQoFc2hhcmQYASABKA0SIwoFcmVhZHMYAiADKAsyFC5xZ3JhcGgud2lyZS52MS5SZWFkEiUKBndyaXRlcxgDIAMoCzIVLnFncmFwaC53aXJlLnYxLldyaXRlEiEKBGFkZHMYBCADKAsyEy5xZ3JhcGgud2lyZS52MS5BZGQSKQoGcmFuZ2VzGAUgAygLMhkucWdyYXBoLndpcmUudjEuUmFuZ2VSZWFkEikKBWNhbGxzGA4gAygLMhoucWdyYXBoLndpcmUudjEuQ2FsbFJlY29yZBIbCg5tZWFzdXJlZF9ieXRlcxgGIAEoBEgAiAEBEg4KBm9yaWdpbhgNIAEoDEIRCg9fbWVhc3VyZWRfYnl0ZXMixAEKDENoYW5nZU9yaWdpbhIUCgx3YWxsX3RpbWVfdXMYASABKAMSEQoJcHJpbmNpcGFsGAIgASgJEiwKB21lbWJlcnMYAyADKAsyGy5xZ3JhcGgud2lyZS52MS5CYXRjaE1lbWJlchIVCg1pc19pbmRleF9vbmx5GAQgASgIEhgKEG90aGVyX2tleV9oYXNoZXMYBSABKAwSGAoQbGlzdHNfb3RoZXJfa2V5cxgGIAEoCBISCgphbm5vdGF0aW9uGAcgASgJIn4KC0JhdGNoTWVtYmVyEhEKCXByaW5jaXBhbBgBIAEoCRIlCgZ3cml0ZXMYAiADKAsyFS5xZ3JhcGgud2lyZS52MS5Xcml0ZRIhCgRhZGRzGAMgAygLMhMucWdyYXBoLndpcmUudjEuQWRkEhIKCmFubm90YXRpb24YBCABKAki8AQKBkNvbW1pdBIUCgxhdHRlbXB0X3RpbWUYASABKAQSFQoNYXR0ZW1wdF9ub25jZRgCIAEoBhIWCg5hdHRlbXB0X3NlY3JldBgLIAEoBhITCgt0cmFuc2FjdGlvbhgDIAEoBhIQCghwcmlvcml0eRgEIAEoBBITCgtyZXRyeV9jb3VudBgFIAEoDRIjCgVwYXJ0cxgGIAMoCzIULnFncmFwaC53aXJlLnYxLlBhcnQSGgoSYmFja2dyb3VuZF9jb3N0X3VzGHggASgNEhYKDmlzX21haW50ZW5hbmNlGCggASgIEhEKCWlzX2RpcmVjdBgHIAEoCBIZChFoYXNfYWR2aXNvcnlfbG9jaxhuIAEoCBIVCg1sb2NrX3ByaW9yaXR5GG8gASgEEhMKC3NraXBzX2NhY2hlGAggASgIEjIKDWdyb3VwX2NoYW5nZXMYCSADKAsyGy5xZ3JhcGgud2lyZS52MS5Hcm91cENoYW5nZRIXCg9jYXRhbG9nX3ZlcnNpb24YMiABKAQSEAoIaXNfYmF0Y2gYMyABKAgSHAoPcmV0YWluaW5nX3NoYXJkGAogASgNSACIAQESLQoHbWVtYmVycxiqASADKAsyGy5xZ3JhcGgud2lyZS52MS5CYXRjaE1lbWJlchIWCg1vbWl0c19tZW1iZXJzGKsBIAEoCBITCgphbm5vdGF0aW9uGK0BIAEoCRISCglwcmluY2lwYWwYrAEgASgJEhkKEHJldHVybnNfdmVyc2lvbnMYjQEgASgIEhYKDWNvbnRlbmRlZF9rZXkYjgEgASgJQhIKEF9yZXRhaW5pbmdfc2hhcmQi7QQKB0ZhaWx1cmUSIgoEY29kZRgBIAEoDjIULnFncmFwaC53aXJlLnYxLkNvZGUSDwoHbWVzc2FnZRgCIAEoCRIjCgVpdGVtcxgDIAMoCzIULnFncmFwaC53aXJlLnYxLkl0ZW0SEgoKc3RhbGVfa2V5cxgEIAMoCRILCgNrZXkYUCABKAkSDwoHY291bnRlchhRIAEoCRIRCglxdWV1ZV9rZXkYbyABKAkSEgoKbmVlZHNfbG9jaxhuIAEoCBIrCglyZWRpcmVjdHMYBSADKAsyGC5xZ3JhcGgud2lyZS52MS5SZWRpcmVjdBIZChFoYXNfd3JvbmdfZW50cmllcxgyIAEoCBI5ChBjYXRhbG9nX21pc21hdGNoGDMgASgLMh8ucWdyYXBoLndpcmUudjEuQ2F0YWxvZ01pc21hdGNoEjkKEHVuaXF1ZV92aW9sYXRpb24YNCABKAsyHy5xZ3JhcGgud2lyZS52MS5VbmlxdWVWaW9sYXRpb24SNgoUdW5yZWFjaGFibGVfcmVwbGljYXMYBiADKAsyGC5xZ3JhcGgud2lyZS52MS5FbmRwb2ludBIfChF1bmF2YWlsYWJsZV9zaGFyZBirASABKA1IAIgBARIXCg9pc190b3RhbF9vdXRhZ2UYESABKAgSHAoTcmVmdXNlZF9jYWxsX25vbmNlcxiMASADKAYSFAoMaXNfc2F0dXJhdGVkGA8gASgIEh4KFWNvbmNlcm5zX29ubHlfcmVzdWx0cxiqASABKAgSFQoNaXNfcXVldWVfZnVsbBgQIAEoCEIUChJfdW5hdmFpbGFibGVfc2hhcmQiMQoIRW5kcG9pbnQSDwoHYWRkcmVzcxgBIAEoCRIUCgxodHRwX2FkZHJlc3MYAiABKAkqjAMKBENvZGUSFAoQQ09ERV9VTlNQRUNJRklFRBAAEg4KCkNPREVfU1RBTEUQARIPCgtDT0RFX0xPQ0tFRBACEg4KCkNPREVfUkVUUlkQAxIVChFDT0RFX0FUVEVNUFRfVElNRRAEEg4KCkNPREVfQk9VTkQQBRISCg5DT0RFX05PVF9GT1VORBAGEhQKEENPREVfVU5BVkFJTEFCTEUQBxITCg9DT0RFX09WRVJMT0FERUQQCBISCg5DT0RFX1RPT19MQVJHRRAJEhAKDENPREVfSU5WQUxJRBAKEhoKFkNPREVfUEVSTUlTU0lPTl9ERU5JRUQQCxIRCg1DT0RFX0lOX0RPVUJUEAwSGAoUQ09ERV9PVVRDT01FX0VYUElSRUQQDRITCg9DT0RFX05PVF9MRUFERVIQDhIfChtDT0RFX0lERU1QT1RFTkNZX0tFWV9SRVVTRUQQDxIZChVDT0RFX1VOSVFVRV9WSU9MQVRJT04QMhIXChNDT0RFX0NVUlNPUl9FWFBJUkVEEBRCNlo0Z2l0aHViLmNvbS9kYWxtb29yLWZyZWlnaHQvcWdyYXBoL2ludGVybmFsL2Jhc2Uvd2lyZWIGcHJvdG8z", [file_qgraph_wire_v1_call, file_qgraph_wire_v1_index]);
+  fileDesc("CiBxZ3JhcGgvd2lyZS92MS90cmFuc2FjdGlvbi5wcm90bxIOcWdyYXBoLndpcmUudjEiOwoHQ29udGVudBINCgV2YWx1ZRgBIAEoDBIhCgRyZWZzGAIgAygLMhMucWdyYXBoLndpcmUudjEuUmVmIiEKA1JlZhINCgVsYWJlbBgBIAEoCRILCgNrZXkYAiABKAki0QEKBEl0ZW0SCwoDa2V5GAEgASgJEg8KB2NvdW50ZXIYAiABKAkSDwoHdmVyc2lvbhgDIAEoBBIOCgZhYnNlbnQYBCABKAgSDwoHY29udGVudBgFIAEoDBIVCg1jb3VudGVyX3ZhbHVlGAYgASgSEg0KBWNsb2NrGAcgASgMEhIKCnJlYWRfaW5kZXgYCCABKAQSCwoDaG90GAkgASgIEhoKEnNwZWN1bGF0aXZlX2JhbGxvdBgKIAEoBhIQCghsb2NhdGlvbhgMIAEoDUoECAsQDCJhCgRSZWFkEgsKA2tleRgBIAEoCRIPCgdjb3VudGVyGAIgASgJEg8KB3ZlcnNpb24YAyABKAQSDgoGYWJzZW50GAQgASgIEhoKEnNwZWN1bGF0aXZlX2JhbGxvdBgFIAEoBiJlCglSYW5nZVJlYWQSDQoFc3RhcnQYASABKAkSCwoDZW5kGAIgASgJEhQKDGxlYWRlcl9pbmRleBgDIAEoBBIUCgxjaGFuZ2VfY291bnQYBCABKAQSEAoIaXNfcXVlcnkYFCABKAgimAIKC1NjYW5SZXF1ZXN0Eg0KBXNoYXJkGAEgASgNEg0KBXN0YXJ0GAIgASgJEgsKA2VuZBgDIAEoCRIXCg9jYXRhbG9nX3ZlcnNpb24YMiABKAQSDQoFbGltaXQYBCABKA0SEgoKdGltZW91dF9tcxgFIAEoDRITCgt0cmFuc2FjdGlvbhgGIAEoBhIeChZ0aHJvdWdoX3Nlc3Npb25fc2VydmVyGAcgASgIEhIKCmlzX3JldmVyc2UYFCABKAgSFwoPbGlzdHNfZGlyZWN0b3J5GBUgASgIEhMKC2NvdW50c19vbmx5GBYgASgIEhUKDXZlcnNpb25zX29ubHkYFyABKAgSFAoMc3VtbWVkX2ZpZWxkGBggASgNIjoKBlRvdGFscxINCgVjb3VudBgBIAEoBBIUCgxudW1iZXJfY291bnQYAiABKAQSCwoDc3VtGAMgASgJIp0CCgVXcml0ZRILCgNrZXkYASABKAkSDwoHY29udGVudBgCIAEoDBIOCgZkZWxldGUYAyABKAgSFgoOY2xlYXJfY291bnRlcnMYBCABKAgSKgoJcmVmX2VkaXRzGAUgAygLMhcucWdyYXBoLndpcmUudjEuUmVmRWRpdBIvCghpbmRleGluZxgyIAEoCzIdLnFncmFwaC53aXJlLnYxLldyaXRlSW5kZXhpbmcSEQoJcGxhY2VtZW50GAYgASgMEi4KCnJlbG9jYXRpb24YByABKAsyGi5xZ3JhcGgud2lyZS52MS5SZWxvY2F0aW9uEi4KCHByZXZpb3VzGAggASgLMhwucWdyYXBoLndpcmUudjEuUHJldmlvdXNCb2R5Ii8KDFByZXZpb3VzQm9keRIOCgZleGlzdHMYASABKAgSDwoHY29udGVudBgCIAEoDCJ+CgpSZWxvY2F0aW9uEhMKBnRhcmdldBgBIAEoDUgAiAEBEg8KB3ZlcnNpb24YAiABKAQSKQoIY291bnRlcnMYAyADKAsyFy5xZ3JhcGgud2lyZS52MS5Db3VudGVyEhQKDGlzX3JlY3JlYXRlZBgEIAEoCEIJCgdfdGFyZ2V0IjcKB0NvdW50ZXISDAoEbmFtZRgBIAEoCRINCgV2YWx1ZRgCIAEoEhIPCgd2ZXJzaW9uGAMgASgEIl8KCVBsYWNlbWVudBINCgVncm91cBgBIAEoBhITCgtpc19kZWNsYXJlZBgCIAEoCBIWCg5wcmV2aW91c19ncm91cBgDIAEoBxIWCg5yZXZlcnNhbF9jb3VudBgEIAEoDSJkCgtHcm91cENoYW5nZRILCgNrZXkYASABKAkSDQoFZ3JvdXAYAiABKAYSEwoLaXNfZGVjbGFyZWQYAyABKAgSEgoKaXNfaW5pdGlhbBgEIAEoCBIQCghpc19leGFjdBgFIAEoCCKJAQoMU3RvcmVkT2JqZWN0Eg8KB3ZlcnNpb24YASABKAQSDwoHY29udGVudBgCIAEoDBIpCghjb3VudGVycxgDIAMoCzIXLnFncmFwaC53aXJlLnYxLkNvdW50ZXISLAoJcGxhY2VtZW50GAQgASgLMhkucWdyYXBoLndpcmUudjEuUGxhY2VtZW50Ij0KCFJlZGlyZWN0EiIKBHJlYWQYASABKAsyFC5xZ3JhcGgud2lyZS52MS5SZWFkEg0KBXNoYXJkGAIgASgNIjsKB1JlZkVkaXQSIAoDcmVmGAEgASgLMhMucWdyYXBoLndpcmUudjEuUmVmEg4KBnJlbW92ZRgCIAEoCCJmCgNBZGQSCwoDa2V5GAEgASgJEg8KB2NvdW50ZXIYAiABKAkSDQoFZGVsdGEYAyABKBISEAoDbWluGAQgASgSSACIAQESEAoDbWF4GAUgASgSSAGIAQFCBgoEX21pbkIGCgRfbWF4IpoCCgRQYXJ0Eg0KBXNoYXJkGAEgASgNEiMKBXJlYWRzGAIgAygLMhQucWdyYXBoLndpcmUudjEuUmVhZBIlCgZ3cml0ZXMYAyADKAsyFS5xZ3JhcGgud2lyZS52MS5Xcml0ZRIhCgRhZGRzGAQgAygLMhMucWdyYXBoLndpcmUudjEuQWRkEikKBnJhbmdlcxgFIAMoCzIZLnFncmFwaC53aXJlLnYxLlJhbmdlUmVhZBIpCgVjYWxscxgOIAMoCzIaLnFncmFwaC53aXJlLnYxLkNhbGxSZWNvcmQSGwoObWVhc3VyZWRfYnl0ZXMYBiABKARIAIgBARIOCgZvcmlnaW4YDSABKAxCEQoPX21lYXN1cmVkX2J5dGVzIuQBCgxDaGFuZ2VPcmlnaW4SFAoMd2FsbF90aW1lX3VzGAEgASgDEhEKCXByaW5jaXBhbBgCIAEoCRIsCgdtZW1iZXJzGAMgAygLMhsucWdyYXBoLndpcmUudjEuQmF0Y2hNZW1iZXISFQoNaXNfaW5kZXhfb25seRgEIAEoCBIYChBvdGhlcl9rZXlfaGFzaGVzGAUgASgMEhgKEGxpc3RzX290aGVyX2tleXMYBiABKAgSEgoKYW5ub3RhdGlvbhgHIAEoCRIeChZleGNsdWRpbmdfcmV0ZW50aW9uX2lkGAggASgEIn4KC0JhdGNoTWVtYmVyEhEKCXByaW5jaXBhbBgBIAEoCRIlCgZ3cml0ZXMYAiADKAsyFS5xZ3JhcGgud2lyZS52MS5Xcml0ZRIhCgRhZGRzGAMgAygLMhMucWdyYXBoLndpcmUudjEuQWRkEhIKCmFubm90YXRpb24YBCABKAki8AQKBkNvbW1pdBIUCgxhdHRlbXB0X3RpbWUYASABKAQSFQoNYXR0ZW1wdF9ub25jZRgCIAEoBhIWCg5hdHRlbXB0X3NlY3JldBgLIAEoBhITCgt0cmFuc2FjdGlvbhgDIAEoBhIQCghwcmlvcml0eRgEIAEoBBITCgtyZXRyeV9jb3VudBgFIAEoDRIjCgVwYXJ0cxgGIAMoCzIULnFncmFwaC53aXJlLnYxLlBhcnQSGgoSYmFja2dyb3VuZF9jb3N0X3VzGHggASgNEhYKDmlzX21haW50ZW5hbmNlGCggASgIEhEKCWlzX2RpcmVjdBgHIAEoCBIZChFoYXNfYWR2aXNvcnlfbG9jaxhuIAEoCBIVCg1sb2NrX3ByaW9yaXR5GG8gASgEEhMKC3NraXBzX2NhY2hlGAggASgIEjIKDWdyb3VwX2NoYW5nZXMYCSADKAsyGy5xZ3JhcGgud2lyZS52MS5Hcm91cENoYW5nZRIXCg9jYXRhbG9nX3ZlcnNpb24YMiABKAQSEAoIaXNfYmF0Y2gYMyABKAgSHAoPcmV0YWluaW5nX3NoYXJkGAogASgNSACIAQESLQoHbWVtYmVycxiqASADKAsyGy5xZ3JhcGgud2lyZS52MS5CYXRjaE1lbWJlchIWCg1vbWl0c19tZW1iZXJzGKsBIAEoCBITCgphbm5vdGF0aW9uGK0BIAEoCRISCglwcmluY2lwYWwYrAEgASgJEhkKEHJldHVybnNfdmVyc2lvbnMYjQEgASgIEhYKDWNvbnRlbmRlZF9rZXkYjgEgASgJQhIKEF9yZXRhaW5pbmdfc2hhcmQi7QQKB0ZhaWx1cmUSIgoEY29kZRgBIAEoDjIULnFncmFwaC53aXJlLnYxLkNvZGUSDwoHbWVzc2FnZRgCIAEoCRIjCgVpdGVtcxgDIAMoCzIULnFncmFwaC53aXJlLnYxLkl0ZW0SEgoKc3RhbGVfa2V5cxgEIAMoCRILCgNrZXkYUCABKAkSDwoHY291bnRlchhRIAEoCRIRCglxdWV1ZV9rZXkYbyABKAkSEgoKbmVlZHNfbG9jaxhuIAEoCBIrCglyZWRpcmVjdHMYBSADKAsyGC5xZ3JhcGgud2lyZS52MS5SZWRpcmVjdBIZChFoYXNfd3JvbmdfZW50cmllcxgyIAEoCBI5ChBjYXRhbG9nX21pc21hdGNoGDMgASgLMh8ucWdyYXBoLndpcmUudjEuQ2F0YWxvZ01pc21hdGNoEjkKEHVuaXF1ZV92aW9sYXRpb24YNCABKAsyHy5xZ3JhcGgud2lyZS52MS5VbmlxdWVWaW9sYXRpb24SNgoUdW5yZWFjaGFibGVfcmVwbGljYXMYBiADKAsyGC5xZ3JhcGgud2lyZS52MS5FbmRwb2ludBIfChF1bmF2YWlsYWJsZV9zaGFyZBirASABKA1IAIgBARIXCg9pc190b3RhbF9vdXRhZ2UYESABKAgSHAoTcmVmdXNlZF9jYWxsX25vbmNlcxiMASADKAYSFAoMaXNfc2F0dXJhdGVkGA8gASgIEh4KFWNvbmNlcm5zX29ubHlfcmVzdWx0cxiqASABKAgSFQoNaXNfcXVldWVfZnVsbBgQIAEoCEIUChJfdW5hdmFpbGFibGVfc2hhcmQiMQoIRW5kcG9pbnQSDwoHYWRkcmVzcxgBIAEoCRIUCgxodHRwX2FkZHJlc3MYAiABKAkqjAMKBENvZGUSFAoQQ09ERV9VTlNQRUNJRklFRBAAEg4KCkNPREVfU1RBTEUQARIPCgtDT0RFX0xPQ0tFRBACEg4KCkNPREVfUkVUUlkQAxIVChFDT0RFX0FUVEVNUFRfVElNRRAEEg4KCkNPREVfQk9VTkQQBRISCg5DT0RFX05PVF9GT1VORBAGEhQKEENPREVfVU5BVkFJTEFCTEUQBxITCg9DT0RFX09WRVJMT0FERUQQCBISCg5DT0RFX1RPT19MQVJHRRAJEhAKDENPREVfSU5WQUxJRBAKEhoKFkNPREVfUEVSTUlTU0lPTl9ERU5JRUQQCxIRCg1DT0RFX0lOX0RPVUJUEAwSGAoUQ09ERV9PVVRDT01FX0VYUElSRUQQDRITCg9DT0RFX05PVF9MRUFERVIQDhIfChtDT0RFX0lERU1QT1RFTkNZX0tFWV9SRVVTRUQQDxIZChVDT0RFX1VOSVFVRV9WSU9MQVRJT04QMhIXChNDT0RFX0NVUlNPUl9FWFBJUkVEEBRCNlo0Z2l0aHViLmNvbS9kYWxtb29yLWZyZWlnaHQvcWdyYXBoL2ludGVybmFsL2Jhc2Uvd2lyZWIGcHJvdG8z", [file_qgraph_wire_v1_call, file_qgraph_wire_v1_index]);
 
 /**
  * Content is an object's body. Servers store and forward it in encoded form.
@@ -418,6 +418,13 @@ export type Write = Message<"qgraph.wire.v1.Write"> & {
    * @generated from field: qgraph.wire.v1.Relocation relocation = 7;
    */
   relocation?: Relocation | undefined;
+
+  /**
+   * see ChangeRetention.previous_prefixes; without relocation, the leader fills it in
+   *
+   * @generated from field: qgraph.wire.v1.PreviousBody previous = 8;
+   */
+  previous?: PreviousBody | undefined;
 };
 
 /**
@@ -426,6 +433,32 @@ export type Write = Message<"qgraph.wire.v1.Write"> & {
  */
 export const WriteSchema: GenMessage<Write> = /*@__PURE__*/
   messageDesc(file_qgraph_wire_v1_transaction, 7);
+
+/**
+ * PreviousBody is the body that a write replaces.
+ *
+ * @generated from message qgraph.wire.v1.PreviousBody
+ */
+export type PreviousBody = Message<"qgraph.wire.v1.PreviousBody"> & {
+  /**
+   * @generated from field: bool exists = 1;
+   */
+  exists: boolean;
+
+  /**
+   * an encoded Content
+   *
+   * @generated from field: bytes content = 2;
+   */
+  content: Uint8Array;
+};
+
+/**
+ * Describes the message qgraph.wire.v1.PreviousBody.
+ * Use `create(PreviousBodySchema)` to create a new message.
+ */
+export const PreviousBodySchema: GenMessage<PreviousBody> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_transaction, 8);
 
 /**
  * Relocation marks a write that moves an object, or changes its forwarding record (P1). With delete it
@@ -468,7 +501,7 @@ export type Relocation = Message<"qgraph.wire.v1.Relocation"> & {
  * Use `create(RelocationSchema)` to create a new message.
  */
 export const RelocationSchema: GenMessage<Relocation> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_transaction, 8);
+  messageDesc(file_qgraph_wire_v1_transaction, 9);
 
 /**
  * @generated from message qgraph.wire.v1.Counter
@@ -495,7 +528,7 @@ export type Counter = Message<"qgraph.wire.v1.Counter"> & {
  * Use `create(CounterSchema)` to create a new message.
  */
 export const CounterSchema: GenMessage<Counter> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_transaction, 9);
+  messageDesc(file_qgraph_wire_v1_transaction, 10);
 
 /**
  * Placement is stored with the body of an object that has a group.
@@ -537,7 +570,7 @@ export type Placement = Message<"qgraph.wire.v1.Placement"> & {
  * Use `create(PlacementSchema)` to create a new message.
  */
 export const PlacementSchema: GenMessage<Placement> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_transaction, 10);
+  messageDesc(file_qgraph_wire_v1_transaction, 11);
 
 /**
  * GroupChange moves an object, after the transaction's write of it. With group 0 and is_declared, an object that
@@ -586,7 +619,7 @@ export type GroupChange = Message<"qgraph.wire.v1.GroupChange"> & {
  * Use `create(GroupChangeSchema)` to create a new message.
  */
 export const GroupChangeSchema: GenMessage<GroupChange> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_transaction, 11);
+  messageDesc(file_qgraph_wire_v1_transaction, 12);
 
 /**
  * StoredObject is all that a move carries.
@@ -620,7 +653,7 @@ export type StoredObject = Message<"qgraph.wire.v1.StoredObject"> & {
  * Use `create(StoredObjectSchema)` to create a new message.
  */
 export const StoredObjectSchema: GenMessage<StoredObject> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_transaction, 12);
+  messageDesc(file_qgraph_wire_v1_transaction, 13);
 
 /**
  * Redirect names the shard to ask for an object: that of its forwarding record, or its directory.
@@ -646,7 +679,7 @@ export type Redirect = Message<"qgraph.wire.v1.Redirect"> & {
  * Use `create(RedirectSchema)` to create a new message.
  */
 export const RedirectSchema: GenMessage<Redirect> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_transaction, 13);
+  messageDesc(file_qgraph_wire_v1_transaction, 14);
 
 /**
  * @generated from message qgraph.wire.v1.RefEdit
@@ -668,7 +701,7 @@ export type RefEdit = Message<"qgraph.wire.v1.RefEdit"> & {
  * Use `create(RefEditSchema)` to create a new message.
  */
 export const RefEditSchema: GenMessage<RefEdit> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_transaction, 14);
+  messageDesc(file_qgraph_wire_v1_transaction, 15);
 
 /**
  * Add changes a counter if the result lies in [min, max]. A transaction has one Add per counter,
@@ -708,7 +741,7 @@ export type Add = Message<"qgraph.wire.v1.Add"> & {
  * Use `create(AddSchema)` to create a new message.
  */
 export const AddSchema: GenMessage<Add> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_transaction, 15);
+  messageDesc(file_qgraph_wire_v1_transaction, 16);
 
 /**
  * Part is what a transaction does on one shard.
@@ -768,7 +801,7 @@ export type Part = Message<"qgraph.wire.v1.Part"> & {
  * Use `create(PartSchema)` to create a new message.
  */
 export const PartSchema: GenMessage<Part> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_transaction, 16);
+  messageDesc(file_qgraph_wire_v1_transaction, 17);
 
 /**
  * ChangeOrigin tells when and for whom an attempt ran. Only one part of the attempt has more than the time.
@@ -818,6 +851,13 @@ export type ChangeOrigin = Message<"qgraph.wire.v1.ChangeOrigin"> & {
    * @generated from field: string annotation = 7;
    */
   annotation: string;
+
+  /**
+   * from cluster version 3, alone: that retention excludes the attempt, so it is no change
+   *
+   * @generated from field: uint64 excluding_retention_id = 8;
+   */
+  excludingRetentionId: bigint;
 };
 
 /**
@@ -825,7 +865,7 @@ export type ChangeOrigin = Message<"qgraph.wire.v1.ChangeOrigin"> & {
  * Use `create(ChangeOriginSchema)` to create a new message.
  */
 export const ChangeOriginSchema: GenMessage<ChangeOrigin> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_transaction, 17);
+  messageDesc(file_qgraph_wire_v1_transaction, 18);
 
 /**
  * BatchMember is what one of the transactions of an attempt changes.
@@ -867,7 +907,7 @@ export type BatchMember = Message<"qgraph.wire.v1.BatchMember"> & {
  * Use `create(BatchMemberSchema)` to create a new message.
  */
 export const BatchMemberSchema: GenMessage<BatchMember> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_transaction, 18);
+  messageDesc(file_qgraph_wire_v1_transaction, 19);
 
 /**
  * Commit is one attempt to commit a transaction.
@@ -1040,7 +1080,7 @@ export type Commit = Message<"qgraph.wire.v1.Commit"> & {
  * Use `create(CommitSchema)` to create a new message.
  */
 export const CommitSchema: GenMessage<Commit> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_transaction, 19);
+  messageDesc(file_qgraph_wire_v1_transaction, 20);
 
 /**
  * @generated from message qgraph.wire.v1.Failure
@@ -1180,7 +1220,7 @@ export type Failure = Message<"qgraph.wire.v1.Failure"> & {
  * Use `create(FailureSchema)` to create a new message.
  */
 export const FailureSchema: GenMessage<Failure> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_transaction, 20);
+  messageDesc(file_qgraph_wire_v1_transaction, 21);
 
 /**
  * Endpoint has the addresses at which a server accepts clients.
@@ -1204,7 +1244,7 @@ export type Endpoint = Message<"qgraph.wire.v1.Endpoint"> & {
  * Use `create(EndpointSchema)` to create a new message.
  */
 export const EndpointSchema: GenMessage<Endpoint> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_transaction, 21);
+  messageDesc(file_qgraph_wire_v1_transaction, 22);
 
 /**
  * @generated from enum qgraph.wire.v1.Code
