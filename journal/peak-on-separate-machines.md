@@ -1,0 +1,24 @@
+# The peak on separate machines
+
+**The question.** Watch times are now pushed only on demand, subscriptions are paced, and a server that has failed repeatedly gets its shards back later. Do the frames per commit,
+the elections and the misses on hot depots fall on 120 machines, and what remains? And what do 30,000 dispatchers get, now that each driver watches its own depots?
+One machine cannot answer: 20 servers saturate it at a fifth of the peak, and it has neither a network's cost per packet nor hosts that stall.
+
+**Method.** 120 virtual machines of 3 cores, and 32 drivers of 4 cores, with an idle round trip of 2 ms through user-space tunnels. The large fleet, Zipf's skew, 6,000 views a second and 30,000 watchers.
+Each row is one run, in the order of the table, on one cluster.
+
+## 6050f53d
+
+| 40,000 a second | p50 ms | p99 ms | missed | hot p50 ms | hot missed | frames per commit |
+|---|--:|--:|--:|--:|--:|--:|
+| plain code, 40 s from 25 s after the load | 17.5 | 1,360 | 0.37% | 107 | 5.7% | 22.8 |
+| plain code, the next 30 s | 18.3 | 631 | 0.04% | 58 | 0.8% | 23.2 |
+| `Call` from 30,000 dispatchers, 30 s | 22.1 | 578 | 0.58% | 115 | 11% | 24.1 |
+
+These are the reports of 31 drivers; one's was not retrieved, so the final check of all objects is incomplete. The watchers' and views' checks held.
+
+Of plain code's 23.2 frames, 4.7 go to clients. Between servers, watches have 8.4, replication 5.0, reads 2.3, commits 1.25 and echoes 1.1. So pushing times on demand did not lower the total.
+A hot call ran 2.2 times.
+
+**A wrong guess.** In a first attempt, watchers reported objects without a value. The drivers had begun while ten of them were still loading, so those objects were absent.
+With the load finished first, no such report appeared. That load took over a minute beside the others' transactions, and 15 s alone.
