@@ -1,6 +1,7 @@
 import type { GraphObject } from "@dalmoor-freight/qgraph";
 import type { ComponentChildren } from "preact";
 import { type Carrier, fleetKey, formatTonnes, getTruckKey, type Shipment } from "./fleet.js";
+import { MoreButton } from "./sidebar.js";
 import type { Store } from "./store.js";
 
 interface ObjectProps {
@@ -24,7 +25,7 @@ export function Board({ store }: { store: Store }) {
 
 function DueList({ store }: { store: Store }) {
   // Each live query has frames of its own, so both may have a shipment for a moment.
-  const shipments = store.due.listMembers().filter((shipment) => !store.fleet.objects.has(shipment.key));
+  const shipments = store.due.listPage().filter((shipment) => !store.fleet.objects.has(shipment.key));
   return (
     <DropTarget store={store} truckKey="" title="Unassigned" description="The loads that are due first">
       <div class="due">
@@ -32,6 +33,7 @@ function DueList({ store }: { store: Store }) {
           <ShipmentCard key={shipment.key} store={store} object={shipment} />
         ))}
       </div>
+      <MoreButton store={store} view={store.due} />
     </DropTarget>
   );
 }
@@ -100,17 +102,19 @@ function DropTarget({ store, truckKey, title, description, children }: DropTarge
 function ShipmentCard({ store, object }: ObjectProps) {
   const shipment = object.json<Shipment>();
   const isSelected = store.selected?.key === object.key;
-  const toggleSelection = () => store.select(isSelected ? undefined : object);
+  const unseenTarget = store.moves.findUnseenMove(object);
+  const isBusy = store.moves.isMoving(object.key) || unseenTarget !== undefined;
+  const toggleSelection = () => store.select(isSelected || isBusy ? undefined : object);
   return (
     <div
       class={`shipment ${shipment.service} ${store.search?.objects.has(object.key) ? "found" : ""}`}
       data-key={object.key}
       role="button"
-      tabIndex={0}
+      tabIndex={store.selected && !isSelected ? -1 : 0} // Tab then visits only the targets
       title={`${shipment.reference}, ${shipment.service}`}
       aria-pressed={isSelected}
-      aria-busy={store.moves.isMoving(object.key)}
-      draggable
+      aria-busy={isBusy}
+      draggable={!isBusy}
       onDragStart={(event) => {
         event.dataTransfer?.setData("text/plain", object.key);
         store.select(object, { isDragged: true });
@@ -126,7 +130,7 @@ function ShipmentCard({ store, object }: ObjectProps) {
       <b>{shipment.cargo}</b>
       <span class="weight">{formatTonnes(shipment.weightKg)}</span>
       <span class="muted">
-        {shipment.reference} to {shipment.destination}
+        {shipment.reference} {unseenTarget ? `is now ${unseenTarget === "unassigned" ? "" : "on "}${unseenTarget}` : `to ${shipment.destination}`}
       </span>
       {getTruckKey(object) === "" && <DueTime dueAt={shipment.dueAt} />}
     </div>

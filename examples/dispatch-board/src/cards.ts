@@ -19,6 +19,16 @@ export function animateMovedCards(render: () => void): void {
   }
 }
 
+/** Moves the focus to the next or the previous "Move here" button, cyclically. */
+export function focusAdjacentTarget(step: 1 | -1): void {
+  const panels = [...document.querySelectorAll<HTMLElement>(".panel")];
+  let index = panels.findIndex((panel) => panel.contains(document.activeElement));
+  if (!panels.some((panel) => panel.matches(".target"))) return;
+  do index = (index + step + panels.length) % panels.length;
+  while (!panels[index]!.matches(".target"));
+  panels[index]!.querySelector("button")!.focus();
+}
+
 /** Gives the focus to the last focused or selected shipment's card whenever a render has removed the focused element. */
 export class FocusKeeper {
   #shipmentKey: string | undefined;

@@ -46,16 +46,19 @@ export const indexes: Index[] = [
 /** Every depot, truck and assigned shipment, with the free capacities. */
 export const fleetQuery: WatchOptions = { traversal: { roots: [fleetKey], depth: 3 }, counters: [freeCapacityCounter] };
 
-/** The unassigned shipments that are due first. */
-export const dueQuery: WatchOptions = { query: { index: "board-due", limit: 8 } };
+export const duePageSize = 8;
+export const searchPageSize = 5;
 
-const searchLimit = 5;
+/** Selects the unassigned shipments that are due first. */
+export function buildDueQuery(limit: number): WatchOptions {
+  return { query: { index: "board-due", limit } };
+}
 
 /** Selects the shipments that refer to a truck, such as "truck 102", or else those whose reference starts with text. */
-export function buildSearchQuery(text: string): WatchOptions {
+export function buildSearchQuery(text: string, limit: number): WatchOptions {
   const truckNumber = /^truck\s*(\d+)$/i.exec(text)?.[1];
-  if (truckNumber) return { query: { refersTo: `board/truck/${truckNumber}`, prefix: shipmentPrefix, limit: searchLimit } };
-  return { query: { index: "board-reference", prefix: text.toUpperCase().replace(/^\d/, "DF-$&"), limit: searchLimit } };
+  if (truckNumber) return { query: { refersTo: `board/truck/${truckNumber}`, prefix: shipmentPrefix, limit } };
+  return { query: { index: "board-reference", prefix: text.toUpperCase().replace(/^(?:DF[\s-]*)?(?=\d)/, "DF-"), limit } };
 }
 
 /** Returns "" for an unassigned shipment. */

@@ -1,6 +1,6 @@
 import { render } from "preact";
 import { Board } from "./board.js";
-import { animateMovedCards, FocusKeeper } from "./cards.js";
+import { animateMovedCards, focusAdjacentTarget, FocusKeeper } from "./cards.js";
 import { MoveNotice, OutageBanner } from "./notices.js";
 import { Sidebar } from "./sidebar.js";
 import { isSimulating, setSimulating } from "./simulator.js";
@@ -44,7 +44,13 @@ function renderPage(): void {
 
 const focusKeeper = new FocusKeeper();
 const store = new Store(renderPage);
-document.addEventListener("keydown", (event) => event.key === "Escape" && store.select(undefined));
+document.addEventListener("keydown", (event) => {
+  if (event.key === "Escape") store.select(undefined);
+  if (store.selected && event.key.startsWith("Arrow") && !(event.target instanceof HTMLInputElement)) {
+    event.preventDefault(); // the page would scroll
+    focusAdjacentTarget(event.key === "ArrowRight" || event.key === "ArrowDown" ? 1 : -1);
+  }
+});
 // Browsers send no pointerup once a drag, a scroll or a context menu has begun.
 document.addEventListener("pointerdown", (event) => store.setPressed(event.button === 0));
 for (const type of ["pointerup", "pointercancel", "contextmenu", "blur"]) window.addEventListener(type, () => store.setPressed(false));

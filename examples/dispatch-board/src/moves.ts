@@ -1,4 +1,4 @@
-import { type Client, FunctionError, hasCode, PendingError } from "@dalmoor-freight/qgraph";
+import { type Client, FunctionError, type GraphObject, hasCode, PendingError } from "@dalmoor-freight/qgraph";
 import { formatTonnes, type Move, type Shipment } from "./fleet.js";
 import type { LiveView } from "./view.js";
 
@@ -12,6 +12,7 @@ export interface Activity {
 }
 
 const maxFinishedCount = 9;
+const alreadyMovedText = "Someone else moved this load first.";
 
 export function callMove(client: Client, move: Move): Promise<unknown> {
   return client.callJson("board.move-shipment", move.shipment, move);
@@ -28,6 +29,8 @@ export class MoveLog {
   /** The last refusal or late outcome, until the user dismisses it. */
   notice: Activity | undefined;
   #lastId = 0;
+  /** The last committed move of each shipment, with the version that it has replaced. */
+  readonly #committedMoves = new Map<string, { version: bigint; targetName: string }>();
 
   constructor(
     readonly fleet: LiveView,
@@ -38,16 +41,29 @@ export class MoveLog {
     return this.activities.some((activity) => activity.shipmentKey === shipmentKey && !isFinished(activity));
   }
 
+  /** Returns where the user has moved a shipment, if the board still shows it as it was before. */
+  findUnseenMove(shipment: GraphObject): string | undefined {
+    const move = this.#committedMoves.get(shipment.key);
+    return move && shipment.version <= move.version ? move.targetName : undefined;
+  }
+
+  reportMoveByAnother(shipment: GraphObject): void {
+    const title = shipment.json<Shipment>().reference;
+    this.#record({ id: ++this.#lastId, shipmentKey: shipment.key, state: "refused", title, detail: `Not moved. ${alreadyMovedText}` }, true);
+  }
+
   dismissNotice(): void {
     this.notice = undefined;
     this.onChange();
   }
 
-  async moveShipment(client: Client, move: Move, shipment: Shipment): Promise<void> {
-    const id = ++this.#lastId;
-    const title = `${shipment.reference} to ${move.to ? this.fleet.getCarrier(move.to).name : "unassigned"}`;
-    const report = (state: Activity["state"], detail: string, { isNotice = true } = {}) =>
-      this.#record({ id, shipmentKey: move.shipment, state, title, detail }, isNotice);
+  async moveShipment(client: Client, move: Move, object: GraphObject): Promise<void> {
+    const [id, shipment] = [++this.#lastId, object.json<Shipment>()];
+    const targetName = move.to ? this.fleet.getCarrier(move.to).name : "unassigned";
+    const report = (state: Activity["state"], detail: string, { isNotice = true } = {}) => {
+      if (state === "committed") this.#committedMoves.set(object.key, { version: object.version, targetName });
+      this.#record({ id, shipmentKey: move.shipment, state, title: `${shipment.reference} to ${targetName}`, detail }, isNotice);
+    };
     report("sent", "Saving", { isNotice: false });
     const startedAtMs = performance.now();
     try {
@@ -72,7 +88,7 @@ export class MoveLog {
   }
 
   #describeRefusal(error: unknown, move: Move, { weightKg }: Shipment): string {
-    if (error instanceof FunctionError && error.functionCode === "already_moved") return "Someone else moved this load first.";
+    if (error instanceof FunctionError && error.functionCode === "already_moved") return alreadyMovedText;
     if (hasCode(error, "unavailable", "timeout")) return "Too many servers are down.";
     if (hasCode(error, "overloaded")) return "The servers are busy. Try again.";
     if (!hasCode(error, "bound")) return (error as Error).message;

@@ -13,11 +13,14 @@ export function OutageBanner({ store }: { store: Store }) {
 function OutageCause({ store: { cluster, failure } }: { store: Store }) {
   if (cluster.hasEnded) return <>The demo has ended. Start it again, and reload this page.</>;
   if (failure) return <>Reload to try again. ({failure.message})</>;
-  if (!cluster.isBeyondTolerance) return <>It is waiting for the servers, and will resume by itself.</>;
+  if (cluster.downCount === 0) return <>It is waiting for the servers, and will resume by itself.</>;
+  const names = new Intl.ListFormat("en-GB").format(cluster.servers.filter((server) => !server.running).map((server) => server.id));
+  // A server that was killed votes again only after a leader has updated it, and a shard without a leader waits for all its servers.
+  const cause = cluster.isBeyondTolerance ? `and the cluster tolerates ${cluster.faultTolerance}` : "and after a larger outage the cluster needs all of them";
   return (
     <>
-      {cluster.downCount} of {cluster.servers.length} servers are down, and the cluster tolerates {cluster.faultTolerance}. No confirmed move is lost.{" "}
-      <a href="#cluster">Start a server</a> to resume.
+      {cluster.downCount} of {cluster.servers.length} servers {cluster.downCount === 1 ? "is" : "are"} down, {cause}. No confirmed move is lost.{" "}
+      <a href="#cluster">Start {names}</a> to resume.
     </>
   );
 }

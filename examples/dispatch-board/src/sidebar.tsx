@@ -1,6 +1,7 @@
 import type { Server } from "./cluster.js";
 import { getTruckKey, type Shipment } from "./fleet.js";
 import type { Activity } from "./moves.js";
+import type { PagedView } from "./paged_view.js";
 import type { Store } from "./store.js";
 
 export function Sidebar({ store }: { store: Store }) {
@@ -14,7 +15,7 @@ export function Sidebar({ store }: { store: Store }) {
 }
 
 function Search({ store }: { store: Store }) {
-  const shipments = store.search?.listMembers() ?? [];
+  const shipments = store.search?.listPage() ?? [];
   const describeLocation = (truckKey: string) => (store.fleet.objects.has(truckKey) ? store.fleet.getCarrier(truckKey).name : "unassigned");
   return (
     <section role="search">
@@ -24,13 +25,23 @@ function Search({ store }: { store: Store }) {
       <input type="search" aria-label="Reference or truck" placeholder="DF-4112, or truck 102" maxLength={40} onInput={(event) => store.setSearchText(event.currentTarget.value)} />
       {store.search?.isLoaded && shipments.length === 0 && <p class="muted">No load matches.</p>}
       {shipments.map((shipment) => (
-        <div key={shipment.key} class="result">
+        <button key={shipment.key} class="result" title="Select this load" onClick={() => store.select(shipment)}>
           <b>{shipment.json<Shipment>().reference}</b>
           <span>{shipment.json<Shipment>().cargo}</span>
           <span class="muted">{describeLocation(getTruckKey(shipment))}</span>
-        </div>
+        </button>
       ))}
+      {store.search && <MoreButton store={store} view={store.search} />}
     </section>
+  );
+}
+
+export function MoreButton({ store, view }: { store: Store; view: PagedView }) {
+  if (!view.hasMore) return null;
+  return (
+    <button class="more" tabIndex={store.selected ? -1 : 0} onClick={() => store.showMore(view)}>
+      Show more
+    </button>
   );
 }
 

@@ -1,7 +1,8 @@
 import { Client, type GraphObject, hasCode, PendingError } from "@dalmoor-freight/qgraph";
 import { DemoCluster } from "./cluster.js";
-import { buildSearchQuery, dueQuery, fleetQuery, getTruckKey, indexes, type Shipment } from "./fleet.js";
+import { buildDueQuery, buildSearchQuery, duePageSize, fleetQuery, getTruckKey, indexes, searchPageSize } from "./fleet.js";
 import { callMove, MoveLog } from "./moves.js";
+import { PagedView } from "./paged_view.js";
 import { seedFleet } from "./seed.js";
 import { chooseSimulatedMove, isSimulating, simulationIntervalMs } from "./simulator.js";
 import { LiveView } from "./view.js";
@@ -26,10 +27,10 @@ async function retryDuringOutage<T>(attempt: () => Promise<T>): Promise<T> {
 export class Store {
   readonly #notify = () => this.#handleChange();
   readonly cluster = new DemoCluster(this.#notify);
-  readonly fleet = new LiveView(fleetQuery, this.#notify);
-  readonly due = new LiveView(dueQuery, this.#notify);
+  readonly fleet = new LiveView(this.#notify);
+  readonly due = new PagedView(buildDueQuery, duePageSize, this.#notify);
   readonly moves = new MoveLog(this.fleet, this.#notify);
-  search: LiveView | undefined;
+  search: PagedView | undefined;
   sessionServerUrl: string | undefined;
   /** The shipment that the user drags or has selected, as it was at that moment. */
   selected: GraphObject | undefined;
@@ -65,7 +66,8 @@ export class Store {
     await retryDuringOutage(() => Promise.all(indexes.map((index) => client.createIndex(index))));
     await retryDuringOutage(() => client.update(seedFleet));
     this.#client = client;
-    for (const view of [this.fleet, this.due, this.search]) this.#runView(view);
+    this.fleet.run(client, fleetQuery).catch(this.fail);
+    for (const view of [this.due, this.search]) this.#runView(view);
     setInterval(() => this.#simulateMove(client), simulationIntervalMs);
   }
 
@@ -74,13 +76,17 @@ export class Store {
     this.onChange();
   };
 
-  #runView(view: LiveView | undefined): void {
-    if (this.#client) view?.run(this.#client).catch(this.fail);
+  #runView(view: PagedView | undefined): void {
+    if (this.#client) view?.runPage(this.#client).catch(this.fail);
+  }
+
+  showMore(view: PagedView): void {
+    view.runLargerPage(this.#client!).catch(this.fail);
   }
 
   setSearchText(text: string): void {
     this.search?.close();
-    this.search = text.trim() ? new LiveView(buildSearchQuery(text.trim()), this.#notify) : undefined;
+    this.search = text.trim() ? new PagedView((limit) => buildSearchQuery(text.trim(), limit), searchPageSize, this.#notify) : undefined;
     this.#runView(this.search);
     this.onChange();
   }
@@ -100,6 +106,21 @@ export class Store {
   #updatePause(): void {
     for (const view of [this.fleet, this.due]) view.setPaused(this.#isDragged || this.#isPressed);
     this.onChange();
+    // A click follows its pointerup, and needs the button that was pressed.
+    setTimeout(() => this.#cancelOutdatedSelection());
+  }
+
+  #cancelOutdatedSelection(): void {
+    const { selected } = this;
+    const current = selected && (this.fleet.objects.get(selected.key) ?? this.due.objects.get(selected.key));
+    if (!selected || !this.#hasMoved(selected, current)) return;
+    this.selected = undefined;
+    this.moves.reportMoveByAnother(selected);
+  }
+
+  /** current is undefined for an unassigned shipment beyond the listed ones. */
+  #hasMoved(selected: GraphObject, current: GraphObject | undefined): boolean {
+    return (current ? getTruckKey(current) : "") !== getTruckKey(selected) && (current?.version ?? selected.version) >= selected.version;
   }
 
   /** Takes "" to unassign the shipment. */
@@ -111,7 +132,7 @@ export class Store {
     if (this.selected && this.canMoveSelected(truckKey)) {
       const move = { shipment: this.selected.key, from: getTruckKey(this.selected), to: truckKey };
       this.moves.dismissNotice();
-      void this.moves.moveShipment(this.#client!, move, this.selected.json<Shipment>());
+      void this.moves.moveShipment(this.#client!, move, this.selected);
     }
     this.select(undefined);
   }
@@ -122,6 +143,7 @@ export class Store {
   }
 
   #handleChange(): void {
+    this.#cancelOutdatedSelection();
     if (this.#isCurrent) {
       clearTimeout(this.#freezeTimer);
       [this.#freezeTimer, this.#isStalled] = [undefined, false];

@@ -10,20 +10,23 @@ export class LiveView {
   readonly #freeCapacities = new Map<string, number>();
   /** Set while the view is paused. */
   #heldFrames: Frame[] | undefined;
-  readonly #lifetime = new AbortController();
+  #lifetime = new AbortController();
 
-  constructor(
-    readonly query: WatchOptions,
-    readonly onChange: () => void,
-  ) {}
+  constructor(readonly onChange: () => void) {}
 
-  /** Applies the query's frames until `close` is called. The watcher itself outlasts failovers and outages. */
-  async run(client: Client): Promise<void> {
+  /**
+   * Applies the frames of query until `close` or `run` is called. The previous result stays until the first frame.
+   * The watcher itself outlasts failovers and outages.
+   */
+  async run(client: Client, query: WatchOptions): Promise<void> {
+    this.close();
+    const { signal } = (this.#lifetime = new AbortController());
     const onCurrentChange = (isCurrent: boolean) => {
+      if (signal.aborted) return;
       this.isCurrent = isCurrent;
       this.onChange();
     };
-    for await (const frame of client.watch({ ...this.query, intervalMs: 20, onCurrentChange, signal: this.#lifetime.signal })) {
+    for await (const frame of client.watch({ ...query, intervalMs: 20, onCurrentChange, signal })) {
       if (this.#heldFrames) this.#heldFrames.push(frame);
       else this.#applyFrame(frame);
       this.onChange();
@@ -41,7 +44,8 @@ export class LiveView {
   }
 
   #applyFrame(frame: Frame): void {
-    for (const key of frame.removed) {
+    const members = new Set(frame.members);
+    for (const key of this.#members.filter((key) => !members.has(key))) {
       this.objects.delete(key);
       this.#freeCapacities.delete(key);
     }

@@ -36,7 +36,11 @@ test("of two windows that move one load at once, the loser is told", async () =>
   const windows = await Promise.all([openBoard(), openBoard()]);
   const trucks = [202, 301];
   for (const page of windows) await page.click(selectShipment(1));
-  await Promise.all(windows.map((page, index) => page.click(`${selectTruck(trucks[index]!)} button`)));
+  for (const [index, page] of windows.entries()) {
+    await page.hover(`${selectTruck(trucks[index]!)} button`);
+    await page.mouse.down(); // the board now keeps its content, so both windows send their move
+  }
+  await Promise.all(windows.map((page) => page.mouse.up()));
   const outcomes = await Promise.all(windows.map((page) => page.innerText("aside .activity:not(.sent)")));
   const winner = outcomes.findIndex((outcome) => outcome.includes("Moved in"));
   assert.notEqual(winner, -1, String(outcomes));

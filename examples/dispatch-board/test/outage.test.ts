@@ -27,14 +27,14 @@ test("a pending move stays listed through nine more, and its outcome is shown", 
 test("with three servers killed the board says that it is frozen, and it recovers, also after a reload", async () => {
   const windows = await Promise.all([openBoard(), openBoard(phone)]);
   const [page, reloaded] = windows;
-  const toggleServers = async (state: string) => {
-    for (const id of ["s1", "s2", "s3"]) {
+  const toggleServers = async (state: string, ids = ["s1", "s2", "s3"]) => {
+    for (const id of ids) {
       await page.click(`[data-server="${id}"] button`);
       await page.waitForSelector(`[data-server="${id}"]${state}`);
     }
   };
   await toggleServers(".down");
-  assert.match(await page.innerText(".banner"), /The board is frozen.*3 of 7 servers are down/);
+  assert.match(await page.innerText(".banner"), /The board is frozen.*3 of 7 servers are down.*Start s1, s2 and s3 to resume/);
   assert.equal(await page.innerText(".connection"), "Frozen");
   await page.waitForSelector(`main.frozen ${selectShipment(12)}`);
   for (const shipment of [12, 16, 23, 26]) await moveByClicks(page, shipment, 101);
@@ -48,7 +48,9 @@ test("with three servers killed the board says that it is frozen, and it recover
   assert.equal(await reloaded.locator(".server.down").count(), 3);
   await saveScreenshot(reloaded, "phone-reloaded");
 
-  await toggleServers(":not(.down)");
+  await toggleServers(":not(.down)", ["s1"]);
+  await page.waitForSelector(".banner >> text=Start s2 and s3");
+  await toggleServers(":not(.down)", ["s2", "s3"]);
   for (const viewer of windows) await viewer.waitForSelector("main.live");
   await dragShipment(page, 21, 204, windows);
   for (const viewer of windows) await viewer.waitForSelector(".banner", { state: "detached" });
