@@ -356,7 +356,8 @@ type GetRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Keys          []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	Counters      []*CounterName         `protobuf:"bytes,2,rep,name=counters,proto3" json:"counters,omitempty"`
-	Background    bool                   `protobuf:"varint,3,opt,name=background,proto3" json:"background,omitempty"` // as in CommitRequest
+	Background    bool                   `protobuf:"varint,3,opt,name=background,proto3" json:"background,omitempty"`                      // as in CommitRequest
+	AllCounters   bool                   `protobuf:"varint,4,opt,name=all_counters,json=allCounters,proto3" json:"all_counters,omitempty"` // also return every counter of keys
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -412,10 +413,17 @@ func (x *GetRequest) GetBackground() bool {
 	return false
 }
 
+func (x *GetRequest) GetAllCounters() bool {
+	if x != nil {
+		return x.AllCounters
+	}
+	return false
+}
+
 type GetResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Objects       []*Object              `protobuf:"bytes,1,rep,name=objects,proto3" json:"objects,omitempty"`   // parallel to keys
-	Counters      []*Counter             `protobuf:"bytes,2,rep,name=counters,proto3" json:"counters,omitempty"` // parallel to counters
+	Counters      []*Counter             `protobuf:"bytes,2,rep,name=counters,proto3" json:"counters,omitempty"` // parallel to counters, and then those of all_counters, by key's index and name
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3537,14 +3545,15 @@ const file_qgraph_v1_graph_proto_rawDesc = "" +
 	"\aCounter\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\tR\acounter\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\x03R\x05value\"t\n" +
+	"\x05value\x18\x03 \x01(\x03R\x05value\"\x97\x01\n" +
 	"\n" +
 	"GetRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x122\n" +
 	"\bcounters\x18\x02 \x03(\v2\x16.qgraph.v1.CounterNameR\bcounters\x12\x1e\n" +
 	"\n" +
 	"background\x18\x03 \x01(\bR\n" +
-	"background\"j\n" +
+	"background\x12!\n" +
+	"\fall_counters\x18\x04 \x01(\bR\vallCounters\"j\n" +
 	"\vGetResponse\x12+\n" +
 	"\aobjects\x18\x01 \x03(\v2\x11.qgraph.v1.ObjectR\aobjects\x12.\n" +
 	"\bcounters\x18\x02 \x03(\v2\x12.qgraph.v1.CounterR\bcounters\"q\n" +

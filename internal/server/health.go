@@ -29,6 +29,8 @@ func (s *Server) addHealthHandlers(mux *http.ServeMux) {
 
 // serveLiveness fails only if the event loop is stuck. The state of other servers never matters.
 func (s *Server) serveLiveness(writer http.ResponseWriter, request *http.Request) {
+	// The status page of a failed server asks which others run. It learns only that there is a response.
+	writer.Header().Set("Cross-Origin-Resource-Policy", "cross-origin")
 	ctx, cancel := context.WithTimeout(request.Context(), livenessTimeout)
 	defer cancel()
 	if current := s.instance.Load(); current != nil && !current.call(ctx, func() {}) && ctx.Err() != nil {

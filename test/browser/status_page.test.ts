@@ -63,10 +63,72 @@ test("the status page explains contention, an outage and the loss of its own ser
   await page.waitForSelector("#error >> text=Server s1 does not answer");
   assert.deepEqual(await page.locator("#error a").allInnerTexts(), ["s2", "s3", "s4"]);
   assert.equal(await page.isVisible("#headline"), false);
+  cluster.signalServer(urls[3]!, "SIGKILL"); // after the page's last report
+  await page.waitForSelector("#error a >> text=s4", { state: "detached" });
   await saveScreenshot(page, "server-lost");
   await page.click("#error a >> text=s3");
-  await page.waitForSelector(".banner.critical >> text=4 of 7 servers are down");
+  await page.waitForSelector(".banner.critical >> text=5 of 7 servers are down");
   assert.equal(page.url(), `${urls[2]}/`);
+});
+
+test("the status page browses any prefix, counters and indexes", async (context) => {
+  const cluster = await TestCluster.start("dev", "--servers", "1", "--fault-tolerance", "0");
+  context.after(() => cluster.stop());
+  const client = await Client.connect({ urls: cluster.listUrls() });
+  context.after(() => client.close());
+  await client.createIndex({ name: "by-depot", prefix: "shipment/", fields: ["depot", "id"] });
+  await client.update((tx) => {
+    for (let index = 100; index < 250; index++) tx.putJson(`shipment/${index}`, { depot: index < 130 ? "york" : "<b>5", id: 2n ** 53n + BigInt(index) });
+    tx.add("shipment/101", "scans", 7);
+  });
+  const page = await openWindow(browser, cluster.listUrls()[0]!);
+  const listKeys = () => page.locator("#object td:first-child").allInnerTexts();
+  await page.fill("#key", "shipment/");
+  await page.click("text=List prefix");
+  await page.click("text=Next page");
+  await page.waitForSelector("#object >> text=shipment/249");
+  assert.equal((await listKeys()).length, 50);
+
+  await page.click("button >> text=Indexes");
+  await page.click("#object a >> text=by-depot");
+  await page.waitForSelector("#object >> text=shipment/130");
+  const runQuery = async (values: string) => {
+    await page.fill("[name=equal]", values);
+    await page.press("[name=equal]", "Enter");
+  };
+  await runQuery("york");
+  await page.waitForSelector("#object .error >> text=Write the values as JSON");
+  await runQuery('"<b>5"');
+  await page.click("text=Next page");
+  await page.waitForSelector("#object >> text=shipment/249");
+  assert.equal((await listKeys()).length, 20);
+  await saveScreenshot(page, "index");
+  await runQuery(`"york", ${2n ** 53n + 101n}`);
+  await page.waitForSelector("#object >> text=shipment/101");
+  assert.deepEqual(await listKeys(), ["shipment/101"]);
+  await page.click("#object a");
+  await page.waitForSelector("#object tr:has-text('scans') >> text=7");
+});
+
+test("the status page stays calm while two restarted servers take their shards back", async (context) => {
+  const cluster = await TestCluster.start("demo", "--rate", "20");
+  context.after(() => cluster.stop());
+  const boardUrl = /dispatch board (\S+)/.exec(cluster.output)![1]!;
+  const page = await openWindow(browser, cluster.listUrls()[0]!);
+  page.setDefaultTimeout(60_000);
+  const changeServers = (action: string) => Promise.all(["s6", "s7"].map((id) => fetch(`${boardUrl}demo/servers/${id}/${action}`, { method: "POST" })));
+  await changeServers("kill");
+  await page.waitForSelector(".banner.warning >> text=/2 of 7 servers are down.*every shard serves/");
+  const alarms: string[] = [];
+  page.on("response", async (response) => {
+    const text = await response.text().catch(() => "");
+    if (/"severity":"critical"|restore a backup/i.test(text)) alarms.push(text);
+  });
+  await changeServers("start");
+  await page.waitForSelector(".banner.ok");
+  await page.waitForSelector("#rebalancing >> text=Idle");
+  assert.deepEqual(alarms, []);
+  assert.doesNotMatch(await page.innerText("body"), /\0/);
 });
 
 test("the status page signs in and out with a token", async (context) => {

@@ -68,6 +68,23 @@ func (s Shard) countRelayedLinks(server uint32, others []uint32) (count int) {
 	return count
 }
 
+// IsElecting reports whether s has no leader, although a majority of its voters run and reach each other. That is the
+// state during a handover, and just after a leader has failed.
+func (s Shard) IsElecting() bool {
+	hasMajority := func(voters []*wire.Voter) bool {
+		presentCount := 0
+		for _, voter := range voters {
+			isAwaited := func(replica *wire.ReplicaStatus) bool { return slices.Contains(replica.WaitingFor, voter.Server) }
+			if s.FindReplica(voter.Server) != nil && s.statuses[voter.Server].Incarnation == voter.Incarnation && !slices.ContainsFunc(s.Replicas, isAwaited) {
+				presentCount++
+			}
+		}
+		return presentCount > len(voters)/2
+	}
+	configuration := s.Latest.GetConfiguration()
+	return s.Leader == 0 && hasMajority(configuration.GetVoters()) && (len(configuration.GetOutgoing()) == 0 || hasMajority(configuration.Outgoing))
+}
+
 // Quorum is one side of a shard's configuration. The shard needs a majority of each side.
 type Quorum struct {
 	VoterCount     int

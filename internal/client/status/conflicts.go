@@ -2,7 +2,9 @@ package status
 
 import (
 	"fmt"
+	"strings"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -26,11 +28,17 @@ func summarizeConflicts(answers map[uint32]Answer) []Conflict {
 	}
 	conflicts := []Conflict{}
 	for _, sum := range wire.MergeConflicts(reported) {
+		if isSystemKey(sum.Key) {
+			continue
+		}
 		meanWaitMs := float64(sum.WaitSumUs) / 1000 / float64(max(sum.WaitCount, 1))
 		conflicts = append(conflicts, Conflict{sum.Key, sum.Reason, sum.PerSecond, meanWaitMs, float64(sum.MaxWaitUs) / 1000})
 	}
 	return conflicts[:min(len(conflicts), maxConflictCount)]
 }
+
+// isSystemKey reports whether key is one that no application or operator can read or act on.
+func isSystemKey(key string) bool { return strings.HasPrefix(key, keyspace.SystemPrefix) }
 
 func (c Conflict) formatText() string {
 	text := fmt.Sprintf("%q: %s, %.1f/s", c.Key, c.Reason, c.PerSecond)

@@ -139,7 +139,7 @@ func Aggregate(layout *wire.Layout, answers map[uint32]Answer) *Report {
 		maps.Copy(report.IndexWarnings, answers[info.Id].Status.GetIndexWarnings())
 	}
 	slices.Sort(report.HotKeys)
-	report.HotKeys = slices.Compact(report.HotKeys)
+	report.HotKeys = slices.DeleteFunc(slices.Compact(report.HotKeys), isSystemKey)
 	report.Shards = report.summarizeShards(answers)
 	report.Rebalancing = report.summarizeRebalancing(answers)
 	report.Tolerance = computeTolerance(layout, report.shards)

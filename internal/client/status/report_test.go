@@ -90,6 +90,32 @@ func TestSummaryOfEachOutage(t *testing.T) {
 	}
 }
 
+func TestHandoverIsNoOutageButLostDisksAre(t *testing.T) {
+	layout, answers := newHealthyCluster()
+	answers[1].Status.Replicas[0].IsLeader = false
+	expected := "4 of 4 servers are up, and 1 of 2 shards are electing a leader. Committed data is safe. Stop no server until that has ended. Wait for the election."
+	if summary := Aggregate(layout, answers).Summary; summary.Severity != SeverityWarning || summary.FormatLine() != expected {
+		t.Errorf("got %s: %s", summary.Severity, summary.FormatLine())
+	}
+	for _, hasLostDisks := range []bool{false, true} {
+		for _, id := range []uint32{1, 2} {
+			answers[id].Status.Incarnation, answers[id].Status.Replicas[0].CountsAsEmpty = 999, hasLostDisks
+		}
+		if summary := Aggregate(layout, answers).Summary; summary.Severity != SeverityCritical || strings.Contains(summary.Action, "backup") != hasLostDisks {
+			t.Errorf("with hasLostDisks=%t, got %s: %s", hasLostDisks, summary.Severity, summary.FormatLine())
+		}
+	}
+}
+
+func TestSystemKeysAreNotListed(t *testing.T) {
+	layout, answers := newHealthyCluster()
+	answers[1].Status.HotKeys = []string{"\x00indexes", "depot/7"}
+	answers[1].Status.Conflicts = []*wire.KeyConflict{{Key: "\x00indexes", PerSecond: 2}, {Key: "depot/7", PerSecond: 1}}
+	if report := Aggregate(layout, answers); !slices.Equal(report.HotKeys, []string{"depot/7"}) || len(report.Conflicts) != 1 {
+		t.Errorf("got %q and %v", report.HotKeys, report.Conflicts)
+	}
+}
+
 func TestRestartedServerDegradesItsShardsUntilItVotes(t *testing.T) {
 	layout, answers := newHealthyCluster()
 	answers[4].Status.Incarnation, answers[4].Status.Ready = 999, false

@@ -25,6 +25,7 @@ type Shards struct {
 	Healthy     int       `json:"healthy"`
 	Degraded    int       `json:"degraded"`
 	Unavailable int       `json:"unavailable"`
+	Electing    int       `json:"electing"` // those of Unavailable that have the servers to elect a leader
 	Problems    []Problem `json:"problems"` // unavailable first
 }
 
@@ -34,6 +35,7 @@ type Problem struct {
 	Shards     []uint32   `json:"shards"`
 	WaitingFor []string   `json:"waiting_for"`
 	Remedy     string     `json:"remedy"`
+	IsElecting bool       `json:"is_electing"`
 
 	isUnreadable bool // every replica is damaged
 }
@@ -97,19 +99,24 @@ func (r *Report) summarizeShards(answers map[uint32]Answer) Shards {
 		case shard.Leader == 0:
 			shards.Unavailable++
 			state = ShardUnavailable
+			if shard.IsElecting() {
+				shards.Electing++
+			}
 		case len(missing) > 0:
 			shards.Degraded++
 		default:
 			shards.Healthy++
 			continue
 		}
-		key := fmt.Sprint(state, missing)
+		hasLostData := r.hasLostData(shard)
+		key := fmt.Sprint(state, missing, shard.IsElecting(), hasLostData)
 		if _, found := problemIndexes[key]; !found {
 			problemIndexes[key] = len(shards.Problems)
 			shards.Problems = append(shards.Problems, Problem{
 				State:        state,
 				WaitingFor:   r.filterNames(missing, func(missingVoter) bool { return true }),
-				Remedy:       r.describeRemedy(missing),
+				Remedy:       r.describeRemedy(missing, hasLostData),
+				IsElecting:   shard.IsElecting(),
 				isUnreadable: r.isEveryCopyDamaged(missing),
 			})
 		}
@@ -138,8 +145,14 @@ func (r *Report) isEveryCopyDamaged(missing []missingVoter) bool {
 	return len(r.filterNames(missing, isDamaged)) > 2*int(r.FaultTolerance)
 }
 
+// hasLostData reports whether shard has no leader, and at most F of its replicas have started with its log.
+func (r *Report) hasLostData(shard shardview.Shard) bool {
+	hasNoLog := func(replica *wire.ReplicaStatus) bool { return replica.CountsAsEmpty }
+	return shard.Leader == 0 && len(slices.DeleteFunc(slices.Clone(shard.Replicas), hasNoLog)) <= int(r.FaultTolerance)
+}
+
 // describeRemedy has a sentence for each reason for which a shard lacks voters.
-func (r *Report) describeRemedy(missing []missingVoter) string {
+func (r *Report) describeRemedy(missing []missingVoter, hasLostData bool) string {
 	var sentences []string
 	addSentence := func(isSelected func(missingVoter) bool, format string) {
 		if names := r.filterNames(missing, isSelected); len(names) > 0 {
@@ -165,9 +178,12 @@ func (r *Report) describeRemedy(missing []missingVoter) string {
 	} else {
 		addSentence(isForgotten, "Run `qgraph cluster wait` to follow the replacement of %s.")
 	}
-	if len(sentences) == 0 {
-		return fmt.Sprintf("An election is in progress. If it does not end, "+
-			"more than %d replicas have lost their data; restore a backup.", r.FaultTolerance)
+	switch {
+	case len(sentences) > 0:
+		return strings.Join(sentences, " ")
+	case hasLostData:
+		return fmt.Sprintf("More than %d replicas have started without their data. If no leader is elected, restore a backup.", r.FaultTolerance)
+	default:
+		return "Wait for the election."
 	}
-	return strings.Join(sentences, " ")
 }

@@ -39,7 +39,7 @@ func (s Summary) FormatLine() string {
 
 func (r *Report) buildSummary() Summary {
 	summary := Summary{Severity: SeverityWarning, State: r.describeState(), Safety: r.describeSafety(), Tolerance: r.describeTolerance(), Action: r.describeAction()}
-	if r.Shards.Unavailable > 0 || r.Restoring || r.hasUnreadableShard() {
+	if r.Shards.Unavailable > r.Shards.Electing || r.Restoring || r.hasUnreadableShard() {
 		summary.Severity = SeverityCritical
 	} else if summary.Action == "" {
 		summary.Severity = SeverityOK
@@ -87,12 +87,14 @@ func (r *Report) describeState() string {
 		clauses = append(clauses, fmt.Sprintf("%d of %d servers %s up", memberCount, memberCount, english.PluralWord(memberCount, "is", "are")))
 	}
 	switch servers := strings.Join(clauses, ", "); {
-	case r.Shards.Unavailable > 0:
-		return fmt.Sprintf("%s, and %d of %d shards refuse transactions.", servers, r.Shards.Unavailable, r.Shards.Total)
+	case r.Shards.Unavailable > r.Shards.Electing:
+		return fmt.Sprintf("%s, and %d of %d shards refuse transactions.", servers, r.Shards.Unavailable-r.Shards.Electing, r.Shards.Total)
 	case r.Restoring:
 		return servers + ", but applications are refused until the restore has finished."
 	case r.Role.Name != RolePrimary:
 		return fmt.Sprintf("%s, but %s.", servers, r.Role.describeBriefly())
+	case r.Shards.Electing > 0:
+		return fmt.Sprintf("%s, and %d of %d shards are electing a leader.", servers, r.Shards.Electing, r.Shards.Total)
 	default:
 		return servers + ", and every shard serves."
 	}
@@ -107,7 +109,7 @@ func (r *Report) describeSafety() string {
 	switch {
 	case r.hasUnreadableShard():
 		return "Some committed data is damaged in every copy."
-	case r.Shards.Unavailable == 0:
+	case r.Shards.Unavailable == r.Shards.Electing:
 		return "Committed data is safe."
 	case r.FaultTolerance == 0:
 		return "Committed data is safe unless a server has lost its disk."
@@ -117,6 +119,9 @@ func (r *Report) describeSafety() string {
 }
 
 func (r *Report) describeTolerance() string {
+	if r.Shards.Electing > 0 && r.Shards.Unavailable == r.Shards.Electing {
+		return "Stop no server until that has ended."
+	}
 	if r.Tolerance.ServerCount == 0 {
 		return "The cluster can take no further failure."
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"maps"
 	"slices"
 	"unicode/utf8"
 
@@ -107,8 +108,26 @@ func (s service) Get(ctx context.Context, request *qgraphv1.GetRequest) (*qgraph
 			}
 			response.Counters = append(response.Counters, &qgraphv1.Counter{Key: name.Key, Counter: name.Counter, Value: value})
 		}
-		return response, nil
+		if request.AllCounters {
+			err = appendAllCounters(response, tx, request.Keys)
+		}
+		return response, err
 	})
+}
+
+func appendAllCounters(response *qgraphv1.GetResponse, tx *txn.Tx, keys []string) error {
+	counters, err := txn.ListCounters(tx, keys)
+	isListed := make(map[string]bool, len(counters))
+	for index, values := range counters {
+		if isListed[keys[index]] {
+			continue
+		}
+		isListed[keys[index]] = true
+		for _, name := range slices.Sorted(maps.Keys(values)) {
+			response.Counters = append(response.Counters, &qgraphv1.Counter{Key: keys[index], Counter: name, Value: values[name]})
+		}
+	}
+	return err
 }
 
 // readObjects is Tx.GetMany, which would copy an object for each repetition of its key.

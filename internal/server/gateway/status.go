@@ -23,7 +23,8 @@ var pageFiles embed.FS
 // registerPage serves the status page's static files. They hold no data, so they need no credential.
 func registerPage(mux *http.ServeMux) {
 	serveFile := func(writer http.ResponseWriter, request *http.Request, name string) {
-		writer.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:")
+		// The page connects to other servers to find those that run, once its own has failed.
+		writer.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:; connect-src 'self' http: https:")
 		http.ServeFileFS(writer, request, pageFiles, name)
 	}
 	mux.HandleFunc("GET /{$}", func(writer http.ResponseWriter, request *http.Request) { serveFile(writer, request, "page/index.html") })

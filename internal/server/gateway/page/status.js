@@ -99,11 +99,14 @@ function showServers(report, rates, previous) {
   setContent("servers", createTable(headings, rows));
 }
 
+const getProblemClass = (problem) => (problem.is_electing ? "warning" : stateClasses[problem.state]);
+
 function showShards({ shards, tolerance }) {
-  const states = new Map(shards.problems.flatMap((problem) => problem.shards.map((shard) => [shard, stateClasses[problem.state]])));
+  const states = new Map(shards.problems.flatMap((problem) => problem.shards.map((shard) => [shard, getProblemClass(problem)])));
   const cells = Array.from({ length: shards.total }, (_, shard) => Object.assign(createElement(`i.${states.get(shard) ?? "good"}`), { title: `shard ${shard}` }));
-  const problems = shards.problems.slice(0, maxListedItems).map(({ state, shards, remedy }) => {
-    return createElement("p", createElement(`b.${stateClasses[state]}`, `${shards.length} ${state}. `), formatCommands(remedy));
+  const problems = shards.problems.slice(0, maxListedItems).map((problem) => {
+    const label = createElement(`b.${getProblemClass(problem)}`, `${problem.shards.length} ${problem.is_electing ? "electing" : problem.state}. `);
+    return createElement("p", label, formatCommands(problem.remedy));
   });
   const counts = createNote(`${shards.healthy} healthy, ${shards.degraded} degraded, ${shards.unavailable} unavailable`);
   const zoneWarnings = createToleranceWarnings("zone", tolerance.critical_zones, shards.total);
@@ -150,12 +153,19 @@ function createPageLink(server) {
   return Object.assign(createElement("a", server.id), { href: listener.href });
 }
 
-function describeLostServer(report) {
+/** Reports whether a server answers at url. The response of another origin is opaque, but only a running server sends one. */
+function isAnswering(url) {
+  return fetch(new URL("livez", url), { mode: "no-cors", signal: AbortSignal.timeout(refreshIntervalMs) }).then(() => true, () => false);
+}
+
+async function describeLostServer(report) {
   if (!report) return ["This server does not answer. Every other server has this page too."];
-  const links = report.servers.filter((server) => server.gauges && server.http_address && server.id !== report.served_by).map(createPageLink);
+  const others = report.servers.filter((server) => server.http_address && server.id !== report.served_by).slice(0, maxListedItems).map(createPageLink);
+  const answers = await Promise.all(others.map((link) => isAnswering(link.href)));
+  const links = others.filter((_, index) => answers[index]);
   const time = new Date(report.collected_at).toLocaleTimeString();
   const text = `Server ${report.served_by} does not answer, so this page shows the state at ${time}.`;
-  return links.length > 0 ? [`${text} Open it on another server:`, ...links.flatMap((link) => [" ", link])] : [text];
+  return links.length > 0 ? [`${text} Open it on another server:`, ...links.flatMap((link) => [" ", link])] : [`${text} Every other server has this page too.`];
 }
 
 async function refreshReport(previous) {
@@ -171,7 +181,7 @@ async function refreshReport(previous) {
     banner.hidden = true;
   } catch (error) {
     document.body.className = report ? "stale" : "";
-    setContent("error", error.code ? error.message : describeLostServer(report));
+    setContent("error", error.code ? error.message : await describeLostServer(report));
     banner.hidden = false;
   }
   setTimeout(refreshReport, refreshIntervalMs, report);
