@@ -124,7 +124,10 @@ func measureSizeCosts(t *testing.T, serverCount, shardCount int, commitsPerServe
 	return costs
 }
 
-type uniformLoad struct{ startedCount, committedCount int }
+type uniformLoad struct {
+	startedCount, committedCount int
+	latencies                    []time.Duration // of the commits
+}
 
 // startUniformLoad has as many commits per client as the peak.
 func (c *sizedCluster) startUniformLoad(rate float64, duration time.Duration) *uniformLoad {
@@ -143,9 +146,11 @@ func (c *sizedCluster) startUniformLoad(rate float64, duration time.Duration) *u
 		for index := range keys {
 			keys[index] = fmt.Sprint("object/", c.random.Uint64())
 		}
+		start := c.now
 		c.startTask(func(running *task) {
 			if (&caller{drawElement(c.random, clients...), running, 3 * time.Second}).Run(txn.Options{}, rewriteObjects(keys)) == nil {
 				load.committedCount++
+				load.latencies = append(load.latencies, c.now-start)
 			}
 		})
 		if gap := time.Duration(c.random.ExpFloat64() / rate * float64(time.Second)); c.now+gap < end {

@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// takeP99 returns the 99th percentile of the commits since the last call.
+func (l *uniformLoad) takeP99(t *testing.T, phase string) time.Duration {
+	latencies := slices.Sorted(slices.Values(l.latencies))
+	l.latencies = nil
+	getQuantile := func(permille int) time.Duration { return latencies[(len(latencies)-1)*permille/1000] }
+	t.Logf("%s: %d commits, p50 %v, p99 %v, p99.9 %v, slowest %v", phase, len(latencies), getQuantile(500), getQuantile(990), getQuantile(999), getQuantile(1000))
+	return getQuantile(990)
+}
+
+func TestGrowthFromFiveToFiftyServersAtMostDoublesTheP99(t *testing.T) {
+	t.Parallel()
+	const commitRate, finalCount, maxGrowthDuration = 600, 50, time.Minute
+	shardCount := 128
+	if *isLong {
+		shardCount = 1024
+	}
+	c := newSizedCluster(5, shardCount)
+	defer c.stopTasks()
+	c.config.faults = []*faultKind{commandsFaultKind}
+	c.startCluster()
+	c.startAdministration()
+	for p := range c.allProcesses { // restarts the controllers with the settings of a real cluster
+		c.stopController(p)
+		c.administration.clockRate, c.administration.maxMoveCount, c.administration.replaceAfter = 1, 0, 5*time.Second
+		c.startController(p)
+	}
+	load := c.startUniformLoad(commitRate, never/2)
+	c.runLong(2 * time.Second)
+	load.latencies = nil
+	c.runLong(2 * time.Second)
+	before, start := load.takeP99(t, "before"), c.now
+	for number := range finalCount - len(c.servers) {
+		name := fmt.Sprint("joined", number)
+		c.sendCommand(0, &wire.AdminRequest{Join: &wire.ServerInfo{Name: name, Address: name}})
+	}
+	for err := c.checkRebalanced(); err != nil; err = c.checkRebalanced() {
+		if c.runLong(250 * time.Millisecond); c.now-start > maxGrowthDuration {
+			t.Fatalf("the growth takes more than %v: %v", maxGrowthDuration, err)
+		}
+		if index := slices.IndexFunc(c.layout.Servers, (*wire.ServerInfo).GetLost); index >= 0 {
+			t.Fatalf("server %v is being replaced", c.layout.Servers[index])
+		}
+	}
+	during := load.takeP99(t, fmt.Sprint("growth in ", c.now-start))
+	c.runLong(2 * time.Second)
+	load.takeP99(t, "after")
+	if unfinishedCount := load.startedCount - load.committedCount; during > 2*before || len(c.servers) != finalCount || unfinishedCount > commitRate/20 {
+		t.Errorf("the p99 was %v during the growth to %d servers, and %d transactions have not committed; expected at most twice %v, and only the last few",
+			during, len(c.servers), unfinishedCount, before)
+	}
+}
