@@ -44,6 +44,9 @@ func (s *Server) describeAwaitingShards(layout *wire.Layout, own *wire.NodeStatu
 			v.shards[number] = number
 		}
 	}
+	if own.Gauges[node.UnjoinedShardsGauge] == 0 { // each shard has this process as a voter, or has excluded the server
+		v.shards = nil
+	}
 	statuses := shardview.Statuses{own.Server: own}
 	if len(v.shards) > 0 && time.Since(v.surveyedAt) >= minVoteSurveyInterval {
 		shards := shardview.Collect(layout, statuses)
@@ -71,7 +74,8 @@ func (s *Server) describeAwaitingShards(layout *wire.Layout, own *wire.NodeStatu
 	return ""
 }
 
-// drawFirstVoteSurveyDelay spreads the surveys of servers that start together, each of which dials every server.
+// drawFirstVoteSurveyDelay spreads the surveys of servers that start together, each of which dials every server while
+// a shard has no leader.
 func drawFirstVoteSurveyDelay() time.Duration {
 	return minVoteSurveyInterval + rand.N(backgroundVoteSurveyInterval-minVoteSurveyInterval)
 }
