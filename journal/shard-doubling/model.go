@@ -1,8 +1,6 @@
-//go:build ignore
-
-// Command model explores every state of the doubling of one shard, as ../shard-count.md designs it. No server has it.
+// Command shard-doubling explores every state of the doubling of one shard, as ../shard-count.md designs it. No server has it.
 //
-//	go run journal/shard-doubling/model.go
+//	go run ./journal/shard-doubling
 //
 // Shard 0 has one key, which belongs to shard 1 after the split. Each shard is one log whose entries are chosen at once, so
 // replication and the copy of the items are abstracted. Two writers increment the key in attempts that have another
