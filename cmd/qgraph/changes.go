@@ -1,14 +1,10 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"maps"
-	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -17,7 +13,6 @@ import (
 
 	"github.com/dalmoor-freight/qgraph"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
-	"github.com/dalmoor-freight/qgraph/internal/client/changefeed"
 )
 
 // changePrinter prints transactions of the change feed.
@@ -150,82 +145,9 @@ func (p *changePrinter) printFeed(ctx context.Context, client *qgraph.Client) er
 }
 
 func (p *changePrinter) printTransactions(transactions []qgraph.CommittedTransaction) error {
-	text := p.formatTransactions(transactions)
+	text := formatTransactions(transactions, p.asJSON)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	_, err := text.WriteTo(p.output)
 	return err
-}
-
-func (p *changePrinter) formatTransactions(transactions []qgraph.CommittedTransaction) *bytes.Buffer {
-	output := new(bytes.Buffer)
-	for _, transaction := range transactions {
-		if p.asJSON {
-			_ = writeJSONLine(output, listTransactionFields(transaction))
-		} else {
-			writeTransaction(output, transaction)
-		}
-	}
-	return output
-}
-
-func writeTransaction(output io.Writer, transaction qgraph.CommittedTransaction) {
-	_, _ = fmt.Fprintf(output, "%s\t%s\t%s", changefeed.FormatTime(transaction.Time), transaction.Principal, transaction.Cursor)
-	if transaction.Annotation != "" {
-		_, _ = fmt.Fprintf(output, "\t%q", transaction.Annotation)
-	}
-	_, _ = io.WriteString(output, "\n")
-	for _, change := range transaction.Changes {
-		key := formatKey(change.Key)
-		if change.Previous != nil && change.Previous.Exists {
-			writeObjectLine(output, "was", change.Previous)
-		}
-		if change.Deleted {
-			_, _ = fmt.Fprintf(output, "\tdelete\t%s\n", key)
-		}
-		if change.Object != nil {
-			writeObjectLine(output, "put", change.Object)
-		}
-		for _, counter := range slices.Sorted(maps.Keys(change.Adds)) {
-			_, _ = fmt.Fprintf(output, "\tadd\t%s\t%s\t%+d\n", key, formatKey(counter), change.Adds[counter])
-		}
-	}
-}
-
-func writeObjectLine(output io.Writer, verb string, object *qgraph.Object) {
-	_, _ = fmt.Fprintf(output, "\t%s\t%s\t%s", verb, formatKey(object.Key), strconv.Quote(string(object.Value)))
-	for _, ref := range object.Refs {
-		_, _ = fmt.Fprintf(output, "\t%s=%s", formatKey(ref.Label), formatKey(ref.Key))
-	}
-	_, _ = io.WriteString(output, "\n")
-}
-
-func listTransactionFields(transaction qgraph.CommittedTransaction) any {
-	changes := make([]map[string]any, len(transaction.Changes))
-	for i, change := range transaction.Changes {
-		fields := map[string]any{"key": change.Key}
-		if change.Object != nil {
-			fields = listObjectFields(*change.Object)
-			fields["version"] = change.Object.Version()
-		}
-		if change.Deleted {
-			fields["deleted"] = true
-		}
-		if len(change.Adds) > 0 {
-			fields["adds"] = change.Adds
-		}
-		if change.Previous != nil && change.Previous.Exists {
-			fields["previous"] = listObjectFields(*change.Previous)
-		} else if change.Previous != nil {
-			fields["previous"] = nil
-		}
-		changes[i] = fields
-	}
-	return struct {
-		Cursor     string           `json:"cursor"`
-		Time       string           `json:"time"`
-		Principal  string           `json:"principal"`
-		Annotation string           `json:"annotation,omitempty"`
-		Changes    []map[string]any `json:"changes"`
-	}{transaction.Cursor, changefeed.FormatTime(transaction.Time), transaction.Principal, transaction.Annotation, changes}
 }

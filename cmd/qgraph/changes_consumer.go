@@ -55,7 +55,7 @@ func (p *changePrinter) readConsumer(command *cobra.Command, client *qgraph.Clie
 // runHandler lets the process finish after an interrupt, so that a batch that it has processed does not come again.
 func (p *changePrinter) runHandler(batch []qgraph.CommittedTransaction) error {
 	process := exec.Command("sh", "-c", p.handler) //nolint:noctx // see above
-	process.Stdin, process.Stdout, process.Stderr = p.formatTransactions(batch), os.Stdout, os.Stderr
+	process.Stdin, process.Stdout, process.Stderr = formatTransactions(batch, p.asJSON), os.Stdout, os.Stderr
 	process.Env = append(os.Environ(), fmt.Sprint("QGRAPH_PARTITION=", batch[0].Partition))
 	if err := process.Run(); err != nil {
 		return fmt.Errorf("the command of --exec has failed, so its %d transactions are delivered again: %w", len(batch), err)

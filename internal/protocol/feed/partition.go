@@ -48,7 +48,7 @@ func setStoredCursors(stored *wire.Consumer, cursors []string) {
 func (c *consumer) drawLeaseID() uint64 {
 	id := c.table.Process.DrawID()
 	if c.isPartition() {
-		id = max(id&^leasePartitionMask, leasePartitionMask+1) | uint64(c.partition)
+		id = max(id*wire.MaxFeedPartitions, wire.MaxFeedPartitions) + uint64(c.partition) // consecutive IDs differ only in their low bits
 	}
 	return id
 }

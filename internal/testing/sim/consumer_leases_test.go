@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/feedcursor"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/changefeed"
@@ -129,4 +130,34 @@ func TestLongPollsDoNotExcludeAnAcknowledgement(t *testing.T) {
 	if err != nil || refusalCount == 0 {
 		t.Errorf("the acknowledgement returned %v after %d refused polls, expected nil and at least 1", err, refusalCount)
 	}
+}
+
+// A late copy of an acknowledgement must not pass the next batch of its partition.
+func TestRepeatedAcknowledgementKeepsTheNextRangeOfAPartition(t *testing.T) {
+	t.Parallel()
+	s := startClusterWithConsumer(t, false)
+	const key = "truck/1"
+	for range 2 {
+		s.mustCommit(t, func(tx *txn.Tx) error { return tx.Put(key, fmt.Append(nil, s.now)) })
+	}
+	s.runTask(func(c *client, running *task) {
+		feed := changefeed.Client{Runtime: c}
+		_, err := feed.PutConsumer(running, &wire.PutConsumerRequest{Consumer: &wire.Consumer{Name: "parts", Cursor: feedcursor.Earliest, PartitionCount: 2}})
+		receive := func() *wire.FeedPage {
+			page, receiveErr := feed.ReceiveBatch(running, &wire.ReceiveRequest{Consumer: "parts", Limit: 1, Partition: new(feedcursor.FindPartition(key, 2))})
+			err = errors.Join(err, receiveErr)
+			return page
+		}
+		settle := func(page *wire.FeedPage, settlement wire.Settlement) {
+			err = errors.Join(err, feed.SettleBatch(running, &wire.SettleRequest{Consumer: "parts", Lease: page.GetLease(), Settlement: settlement}))
+		}
+		first := receive()
+		settle(first, wire.Settlement_SETTLEMENT_ACKNOWLEDGE)
+		second := receive()
+		settle(first, wire.Settlement_SETTLEMENT_ACKNOWLEDGE)
+		settle(second, wire.Settlement_SETTLEMENT_RELEASE)
+		if again := receive(); err != nil || len(again.Transactions) != 1 || !wire.Equal(again.Transactions[0], second.Transactions[0]) {
+			t.Errorf("after its release, the batch {%v} came as {%v}; errors: %v", second, again, err)
+		}
+	})
 }
