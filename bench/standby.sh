@@ -4,26 +4,26 @@
 set -euo pipefail
 qgraph=$(realpath "$1")
 shift
-: "${RATE:=40000}" "${SECONDS_OF_LOAD:=20}" "${BASE_PORT:=7400}" "${SERVERS:=5}" "${INDEXED:=}"
+: "${RATE:=40000}" "${SECONDS_OF_LOAD:=20}" "${BASE_PORT:=7400}" "${PRIMARY_SERVERS:=6}" "${STANDBY_SERVERS:=9}" "${INDEXED:=}"
 # The primary is only the source of the load. With replicas, one machine lacks the cores for that rate.
 : "${PRIMARY_FAULT_TOLERANCE:=0}"
-: "${PRIMARY_CORES:=0-7}" "${STANDBY_CORES:=8-15}" "${FOLLOWER_CORES:=16-19}" "${DRIVER_CORES:=20-31}"
+: "${PRIMARY_CORES:=0-7}" "${STANDBY_CORES:=8-17}" "${FOLLOWER_CORES:=18-20}" "${DRIVER_CORES:=21-31}"
 directory=$(mktemp -d)
 trap 'kill $(jobs -p) 2>/dev/null; wait; rm -rf "$directory"' EXIT
 
-list_addresses() { seq -s, -f '127.0.0.1:%g' "$1" 2 $(($1 + 2 * SERVERS - 1)); }
+list_addresses() { seq -s, -f '127.0.0.1:%g' "$1" 2 $(($1 + 2 * $2 - 1)); }
 start_cluster() {
-  taskset -c "$3" "$qgraph" dev --servers "$SERVERS" --base-port "$2" --server-cpus 2 --server-memory 6GiB --fault-tolerance "$4" --data-dir "$directory/$1" >"$directory/$1.log" 2>&1 &
+  taskset -c "$3" "$qgraph" dev --servers "$5" --base-port "$2" --server-cpus 2 --server-memory 4GiB --fault-tolerance "$4" --data-dir "$directory/$1" >"$directory/$1.log" 2>&1 &
   until grep -q ^ready "$directory/$1.log"; do sleep 0.2; done
 }
 read_lag() { "$qgraph" status --json --address "$standby" | jq '.role.standby | select(.cursor != "") | .lag_seconds // empty'; }
 sum_cpu_ticks() { for pid in "$@"; do cat "/proc/$pid/stat"; done | awk '{ ticks += $14 + $15 } END { print ticks }'; }
 list_pids() { jq '.servers[].pid' "$directory/$1/cluster.json"; }
-run_bench() { taskset -c "$DRIVER_CORES" "$qgraph" bench regional --groups --hot-uniform "$@"; }
+run_bench() { taskset -c "$DRIVER_CORES" "$qgraph" bench regional --groups --hot-uniform --clients 8 "$@"; }
 
-primary=$(list_addresses "$BASE_PORT") standby=$(list_addresses $((BASE_PORT + 100)))
-start_cluster primary "$BASE_PORT" "$PRIMARY_CORES" "$PRIMARY_FAULT_TOLERANCE"
-start_cluster standby $((BASE_PORT + 100)) "$STANDBY_CORES" 2
+primary=$(list_addresses "$BASE_PORT" "$PRIMARY_SERVERS") standby=$(list_addresses $((BASE_PORT + 100)) "$STANDBY_SERVERS")
+start_cluster primary "$BASE_PORT" "$PRIMARY_CORES" "$PRIMARY_FAULT_TOLERANCE" "$PRIMARY_SERVERS"
+start_cluster standby $((BASE_PORT + 100)) "$STANDBY_CORES" 2 "$STANDBY_SERVERS"
 run_bench "$@" --address "$primary" --steps load >/dev/null 2>&1
 [[ -z $INDEXED ]] || "$qgraph" index create referrers --prefix bench/ --field 'truck:ref' --address "$primary" >/dev/null 2>&1
 "$qgraph" standby init --address "$standby" --primary "$primary" >/dev/null

@@ -17,7 +17,10 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/dalmoor-freight/qgraph"
+	"github.com/dalmoor-freight/qgraph/internal/admin/changeset"
+	"github.com/dalmoor-freight/qgraph/internal/client/session"
 	"github.com/dalmoor-freight/qgraph/internal/client/status"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
 
 var (
@@ -259,10 +262,29 @@ func (f *faultInjector) startFollowers() {
 	f.followers = []backgroundCommand{f.standby.startCommand("standby", "follow"), f.standby.startCommand("standby", "follow")}
 }
 
-func (f *faultInjector) resumeFollowers() {
+func (f *faultInjector) signalFollowers(signal syscall.Signal) {
 	for _, follower := range f.followers {
-		_ = follower.Process.Signal(syscall.SIGCONT) // it may have ended
+		_ = follower.Process.Signal(signal) // it may have ended
 	}
+}
+
+// pauseFollowersWithinWindow returns when the standby has stored a window of changes, and not finished applying it.
+func (f *faultInjector) pauseFollowersWithinWindow() {
+	connected, err := session.Connect(newStepContext(f.t), session.Config{Addresses: f.standby.GetAddresses(), IsMaintenance: true})
+	requireNoError(f.t, err)
+	defer connected.Close()
+	waitUntil(f.t, func() error {
+		f.signalFollowers(syscall.SIGCONT)
+		time.Sleep(time.Duration(f.random.IntN(20_000)) * time.Microsecond)
+		f.signalFollowers(syscall.SIGSTOP)
+		time.Sleep(50 * time.Millisecond) // their requests finish, and the primary commits more
+		return connected.Engine.Run(newStepContext(f.t), txn.Options{AllowSystemKeys: true}, func(tx *txn.Tx) error {
+			if _, isComplete, err := changeset.ReadCursor(tx); err != nil || !isComplete {
+				return err
+			}
+			return errors.New("the followers have stopped between two windows")
+		})
+	})
 }
 
 // interruptPromotion kills a run of the command at a random step.
@@ -279,21 +301,18 @@ func TestPromotedStandbyIsAPrefixOfThePrimarysHistory(t *testing.T) {
 	stopWorkers := load.startWorkers(t, client)
 	injector.startFollowers()
 	injector.injectFaults()
-	injector.resumeFollowers()
+	injector.signalFollowers(syscall.SIGCONT)
 	standby.waitUntilCurrent()
 
 	// The followers stop within a window, and the standby loses its power. They resume after the promotion.
-	time.Sleep(time.Duration(injector.random.IntN(200)) * time.Millisecond)
-	for _, follower := range injector.followers {
-		_ = follower.Process.Signal(syscall.SIGSTOP) // it may have ended
-	}
+	injector.pauseFollowersWithinWindow()
 	standby.forEachServer(standby.Kill)
 	standby.forEachServer(standby.Restart)
 	primary.forEachServer(primary.Pause)
 	requireNoError(t, standby.WaitUntilReady(newStepContext(t)))
 	injector.interruptPromotion(standby, 300*time.Millisecond, "--accept-loss")
 	standby.expectSuccess("cluster", "promote", "--accept-loss")
-	injector.resumeFollowers()
+	injector.signalFollowers(syscall.SIGCONT)
 	primary.forEachServer(primary.Resume)
 	former := standby.waitForRole("a fenced former primary", func(role status.ClusterRole) bool { return role.Former.IsFenced }).Former
 	if err := client.Update(newStepContext(t), func(tx *qgraph.Tx) error { return tx.Put("late", nil) }); !errors.Is(err, qgraph.ErrUnavailable) {
@@ -343,7 +362,7 @@ func TestPromotedStandbyLosesNothingInInterruptedSwitches(t *testing.T) {
 			_, err := standby.runCommand("cluster", "promote")
 			return err
 		})
-		injector.resumeFollowers()
+		injector.signalFollowers(syscall.SIGCONT)
 		primary.waitUntilCurrent()
 		stopWorkers()
 		for _, s := range sites {
