@@ -15,7 +15,7 @@ import (
 
 const (
 	standbyTaskInterval = 250 * time.Millisecond
-	// fenceTimeout bounds a request to a server of the former primary. Requests overlap, so a silent server delays no other.
+	// fenceTimeout bounds a request to a server of the former primary. Each server has one at a time.
 	fenceTimeout    = 2 * time.Second
 	progressTimeout = 2 * time.Second
 )
@@ -83,14 +83,15 @@ func (s *Server) addClusterRoleToStatus(status *wire.NodeStatus) {
 
 // fencer gives a fence to each server of a former primary (R3).
 type fencer struct {
-	server      *Server
-	former      *wire.RemoteCluster
-	fence       *wire.RemoteCluster
-	isConfirmed []atomic.Bool // parallel to former.Addresses
+	server                  *Server
+	former                  *wire.RemoteCluster
+	fence                   *wire.RemoteCluster
+	isConfirmed, isInFlight []atomic.Bool // parallel to former.Addresses
 }
 
 func newFencer(server *Server, former, fence *wire.RemoteCluster) *fencer {
-	return &fencer{server: server, former: former, fence: fence, isConfirmed: make([]atomic.Bool, len(former.Addresses))}
+	count := len(former.Addresses)
+	return &fencer{server: server, former: former, fence: fence, isConfirmed: make([]atomic.Bool, count), isInFlight: make([]atomic.Bool, count)}
 }
 
 // startRequests ends the fencing once every quorum of the former primary has a server that has saved the fence.
@@ -100,11 +101,14 @@ func (f *fencer) startRequests(ctx context.Context, requests *sync.WaitGroup) {
 		if f.isConfirmed[index].Load() {
 			continue
 		}
-		unconfirmedCount++
+		if unconfirmedCount++; f.isInFlight[index].Swap(true) {
+			continue
+		}
 		requests.Go(func() {
 			if f.sendFence(ctx, address) {
 				f.isConfirmed[index].Store(true)
 			}
+			f.isInFlight[index].Store(false)
 		})
 	}
 	if unconfirmedCount <= f.former.FaultTolerance {

@@ -2,7 +2,9 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"testing"
 
 	"github.com/tidwall/gjson"
@@ -19,10 +21,11 @@ func (r commandRunner) waitForStandbyCursor() {
 	})
 }
 
-// expectPromotedMetadata checks what writeFleetMetadata has written, apart from the feed and its consumer.
+// expectPromotedMetadata checks the schema and what writeFleetMetadata has written, apart from the feed and its consumer.
 func (r commandRunner) expectPromotedMetadata() {
 	r.t.Helper()
 	r.expectBackedUpMetadata()
+	r.expectFailure("schema", "put", "user/4", "{}")
 	r.withGroup("dispatch").mustRun("put", "shipment/1", "coils")
 	r.withGroup("dispatch").expectFailure("may not write", "put", "truck/1", "blue")
 	r.withGroup("former").expectFailure("no role has a group", "get", "truck/1")
@@ -44,6 +47,9 @@ func TestStandbyHasEveryKindOfMetadata(t *testing.T) {
 	startStandby(followed)
 	followed.expectFailure("send this change to the primary", "role", "set", "local", "--group=former", "--admin")
 	primary.writeFleetMetadata()
+	schemaPath := filepath.Join(t.TempDir(), "schema.json")
+	requireNoError(t, os.WriteFile(schemaPath, []byte(`{"required": ["email"]}`), 0o600))
+	primary.mustRun("schema", "set", "user/", schemaPath)
 	primary.mustRun("schema", "set", "shipment/typed/", writeWeightSchema(t))
 	primary.expectFailure("is not empty", "standby", "init", "--primary", seeded.address)
 	primary.expectFailure("is no primary", "standby", "init", "--primary", followed.address)

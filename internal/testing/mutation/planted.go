@@ -176,6 +176,8 @@ var Bugs = []Bug{
 	{"escrow_ignores_undecided_adds", "protocol/participant/counters.go", "escrow.Check(value, undecided, add)", "escrow.Check(value, undecided[:0], add)"},
 	{"counter_version_of_last_add", "protocol/participant/counters.go", "updated.Version += counters[index].Version", ""},
 	{"vote_during_restore", "protocol/participant/prepare.go", "!r.prepare.IsMaintenance", "false"},
+	{"vote_while_paused", "protocol/participant/prepare.go", "part.ChangesReplicatedKey()", "false"},
+	{"newer_layout_ends_fence", "protocol/node/layout.go", "merged.Fence = fence", "merged.Fence = other.Fence"},
 	{"batch_omits_restore", "protocol/node/restore.go", "|| batch.PathProbe", "|| true"},
 	{"vote_below_floor", "protocol/participant/prepare.go", "case id.Time <= vl.garbageCollector.loggedLowWatermark:", "case false:"},
 	{"transfer_omits_records", "storage/cursor.go", "p.appendStoreKey(nil, spaceCount, \"\")", "p.appendStoreKey(nil, Records, \"\")"},

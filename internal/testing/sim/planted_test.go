@@ -73,6 +73,8 @@ var quickerTests = map[string]string{
 	"batch_resolves_at_first_shard":     "TestBatchMembersGetTheirOwnOutcomes",
 	"no_ballot_confirmation":            "TestLeaderPausedThenResumed",
 	"vote_during_restore":               "TestServerThatMissedTheStartOfARestore",
+	"vote_while_paused":                 "TestPausedOrFencedClusterCommitsNothing",
+	"newer_layout_ends_fence":           "TestPausedOrFencedClusterCommitsNothing",
 	"batch_omits_restore":               "TestServerThatMissedTheStartOfARestore",
 	"copy_waits_only_for_earlier_votes": "TestCopyWaitsForVotesThatFollowItsArrival",
 	"marker_ignores_changes":            "TestViewKeepsOnlyNewReadsThatPrecedeItsRefresh",
