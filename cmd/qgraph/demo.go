@@ -32,13 +32,14 @@ func newDemoCommand() *cobra.Command {
 		Short: "Run a local cluster with a fleet, live reassignments and a dispatch board",
 		Long: `Start a local cluster, load a fleet of 2,500 trucks, and move shipments between them until --duration
 has passed or SIGINT arrives. Then check that every shipment is on exactly one truck.
-Open the dispatch board meanwhile, and kill any two servers: the board and the reassignments continue.`,
+Open the dispatch board meanwhile, and kill any two servers: the board and the reassignments continue.
+With --tls, the board signs in by token, and the servers confine each dispatcher to one depot.`,
 		Args: cobra.NoArgs,
 	}
 	options, flags := bench.NewOptions(bench.Reassign), command.Flags()
 	options.DataSet.Fleet, _ = fleet.FindPreset("tiny")
 	options.DataSet.HasReferences, options.KeyPrefix, options.WarmUp, options.Live = true, "", 0, true
-	getConfig := addLocalClusterFlags(command)
+	getConfig := addSecurableClusterFlags(command)
 	flags.Float64Var(&options.Rate, "rate", 200, "reassignments per second")
 	flags.DurationVar(&options.Duration, "duration", time.Hour, "time to run")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -66,7 +67,7 @@ Open the dispatch board meanwhile, and kill any two servers: the board and the r
 		for _, server := range servers {
 			command.PrintErrf("  %s  address %s  pid %d\n", server.ID, server.Address, server.PID)
 		}
-		command.PrintErrf("ready: dispatch board http://%s/  status page http://%s/\n", listener.Addr(), servers[0].HTTPAddress)
+		command.PrintErrf("ready: dispatch board http://%s/  status page %s/\n", listener.Addr(), options.Local.GetURL(0))
 		return errors.Join(executeWorkload(command, options, false), options.Local.Stop())
 	}
 	return command

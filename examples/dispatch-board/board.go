@@ -1,5 +1,5 @@
 // Package dispatchboard serves the dispatch board of `qgraph demo`. The page talks to the cluster's
-// servers directly; this package only lists them, and kills and starts them.
+// servers; this package lists them, kills and starts them, and with TLS issues tokens and forwards the sessions.
 package dispatchboard
 
 import (
@@ -39,6 +39,8 @@ func NewHandler(local *devcluster.Cluster, faultTolerance uint32) http.Handler {
 	mux.HandleFunc("GET /demo/servers", h.streamServers)
 	mux.Handle("POST /demo/servers/{id}/kill", h.newServerAction(local.Kill))
 	mux.Handle("POST /demo/servers/{id}/start", h.newServerAction(local.Restart))
+	mux.HandleFunc("POST /demo/token", h.issueToken)
+	mux.HandleFunc("GET /demo/servers/{id}/v1/session", h.proxySession)
 	return auth.OriginPolicy{}.Protect(mux)
 }
 
@@ -50,7 +52,7 @@ type serverState struct {
 
 func (h *handler) listServers() (servers []serverState) {
 	for index, server := range h.cluster.GetServers() {
-		servers = append(servers, serverState{server.ID, "http://" + server.HTTPAddress, h.cluster.IsRunning(index)})
+		servers = append(servers, serverState{server.ID, h.cluster.GetURL(index), h.cluster.IsRunning(index)})
 	}
 	return servers
 }
@@ -71,12 +73,16 @@ func (h *handler) streamServers(writer http.ResponseWriter, request *http.Reques
 	}
 }
 
+// findServerIndex returns the index of the server that the request's path names, or -1.
+func (h *handler) findServerIndex(request *http.Request) int {
+	return slices.IndexFunc(h.cluster.GetServers(), func(server devcluster.Server) bool { return server.ID == request.PathValue("id") })
+}
+
 func (h *handler) newServerAction(action func(index int) error) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
-		index := slices.IndexFunc(h.cluster.GetServers(), func(server devcluster.Server) bool { return server.ID == request.PathValue("id") })
-		if index < 0 {
+		if index := h.findServerIndex(request); index < 0 {
 			http.NotFound(writer, request)
 		} else if err := action(index); err != nil {
 			http.Error(writer, err.Error(), http.StatusConflict)

@@ -3,6 +3,7 @@
 package fleet
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,6 +15,9 @@ import (
 
 // MoveShipmentName is the name under which MoveShipment is called.
 const MoveShipmentName = "board.move-shipment"
+
+// DispatcherPrefix and the name of a depot form the name of a caller who may move loads only within that depot.
+const DispatcherPrefix = "dispatcher:"
 
 // freeCapacityCounter is a counter of each truck and depot.
 const freeCapacityCounter = "free_kg"
@@ -28,18 +32,22 @@ type move struct {
 
 // shipment has the members of a shipment's value that a move uses.
 type shipment struct {
-	WeightKg int64 `json:"weightKg"`
-	IsManual bool  `json:"isManual"`
+	WeightKg int64  `json:"weightKg"`
+	IsManual bool   `json:"isManual"`
+	Depot    string `json:"depot"`
 }
 
 // MoveShipment takes {"shipment": KEY, "from": KEY, "to": KEY}. It moves the shipment, and updates the free capacity of
 // both trucks and both depots. It fails with the code "already_moved" if the shipment is not where the caller
-// has seen it, and with qgraph.ErrBound if it does not fit.
+// has seen it, with "other_depot" if a dispatcher names an object of another depot, and with qgraph.ErrBound if it does not fit.
 func MoveShipment(tx *qgraph.Tx, argument []byte) ([]byte, error) {
 	var m move
 	isTruck := func(key string) bool { return key == "" || strings.HasPrefix(key, "board/truck/") }
 	if json.Unmarshal(argument, &m) != nil || !strings.HasPrefix(m.Shipment, "board/shipment/") || !isTruck(m.To) {
 		return nil, fmt.Errorf("%w: expected the keys of a shipment and a truck of the board", qgraph.ErrInvalid)
+	}
+	if err := checkCaller(tx, m.Shipment, m.To); err != nil {
+		return nil, err
 	}
 	if truckKey, err := findOwner(tx, m.Shipment, "truck"); err != nil {
 		return nil, err
@@ -47,12 +55,15 @@ func MoveShipment(tx *qgraph.Tx, argument []byte) ([]byte, error) {
 		return nil, function.Errorf("already_moved", "%s is on %q, expected %q", m.Shipment, truckKey, m.From)
 	}
 	var weightKg int64
-	err := qgraph.ModifyJSON(tx, m.Shipment, func(s *shipment) error {
+	err := qgraph.ModifyJSON(tx, m.Shipment, func(s *shipment) (err error) {
 		if m.IsSimulated && s.IsManual {
 			return function.Errorf("already_moved", "a user has moved %s", m.Shipment)
 		}
 		weightKg, s.IsManual = s.WeightKg, !m.IsSimulated
-		return nil
+		if m.To != "" {
+			s.Depot, err = getDepotName(tx, m.To)
+		}
+		return err
 	})
 	toShipment := qgraph.Ref{Label: "shipment", Key: m.Shipment}
 	if err == nil && m.From != "" {
@@ -64,6 +75,30 @@ func MoveShipment(tx *qgraph.Tx, argument []byte) ([]byte, error) {
 			tx.AddRef(m.To, toShipment), tx.AddRef(m.Shipment, qgraph.Ref{Label: "truck", Key: m.To}))
 	}
 	return nil, err
+}
+
+// checkCaller confines a dispatcher to the objects of one depot. A call right alone allows every key. The error is the
+// same for an absent object, so it reveals nothing about other depots.
+func checkCaller(tx *qgraph.Tx, shipmentKey, truckKey string) error {
+	allowedDepot, isDispatcher := strings.CutPrefix(function.GetCaller(tx), DispatcherPrefix)
+	if !isDispatcher {
+		return nil
+	}
+	for _, key := range []string{shipmentKey, cmp.Or(truckKey, shipmentKey)} {
+		if depot, err := getDepotName(tx, key); err != nil && !errors.Is(err, qgraph.ErrNotFound) {
+			return err
+		} else if depot != allowedDepot {
+			return function.Errorf("other_depot", "%s does not belong to %s", key, allowedDepot)
+		}
+	}
+	return nil
+}
+
+func getDepotName(tx *qgraph.Tx, key string) (string, error) {
+	value, err := qgraph.GetJSON[struct {
+		Depot string `json:"depot"`
+	}](tx, key)
+	return value.Depot, err
 }
 
 // findOwner returns the key of an object's reference with label, or "" if it has none.

@@ -1,6 +1,6 @@
 import type { GraphObject } from "@dalmoor-freight/qgraph";
 import type { ComponentChildren } from "preact";
-import { type Carrier, fleetKey, formatTonnes, getTruckKey, type Shipment } from "./fleet.js";
+import { type Carrier, formatTonnes, getTruckKey, type Shipment } from "./fleet.js";
 import { MoreButton } from "./sidebar.js";
 import type { Store } from "./store.js";
 
@@ -16,7 +16,7 @@ export function Board({ store }: { store: Store }) {
     <main class={store.connection}>
       {!store.fleet.isLoaded && <p class="muted">Loading the fleet</p>}
       {store.fleet.isLoaded && store.due.isLoaded && <DueList store={store} />}
-      {store.fleet.listTargets(fleetKey, "depot").map((depot) => (
+      {store.fleet.listDepots().map((depot) => (
         <Depot key={depot.key} store={store} object={depot} />
       ))}
     </main>
@@ -26,8 +26,10 @@ export function Board({ store }: { store: Store }) {
 function DueList({ store }: { store: Store }) {
   // Each live query has frames of its own, so both may have a shipment for a moment.
   const shipments = store.due.listPage().filter((shipment) => !store.fleet.objects.has(shipment.key));
+  const { totals } = store.backlog;
+  const description = totals ? `${totals.count} ${totals.count === 1 ? "load" : "loads"} of ${formatTonnes(totals.sum)} in all, by due time` : "";
   return (
-    <DropTarget store={store} truckKey="" title="Unassigned" description="The loads that are due first">
+    <DropTarget store={store} truckKey="" title="Unassigned" description={description}>
       <div class="due">
         {shipments.map((shipment) => (
           <ShipmentCard key={shipment.key} store={store} object={shipment} />

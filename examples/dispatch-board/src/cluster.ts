@@ -4,6 +4,11 @@ export interface Server {
   running: boolean;
 }
 
+/** A browser does not trust the demo's certificates, so it reaches a server with TLS through the page's own server. */
+export function getSessionUrl(server: Server): string {
+  return server.url.startsWith("https:") ? new URL(`demo/servers/${server.id}`, location.href).href : server.url;
+}
+
 /** The server processes of `qgraph demo`, as ../board.go reports them. */
 export class DemoCluster {
   servers: Server[] = [];

@@ -1,25 +1,30 @@
 // The data model, its indexes and its live queries. ../fleet/fleet.go moves loads.
 //
-//   board/fleet -depot-> board/depot/N <-depot/truck-> board/truck/N <-truck/shipment-> board/shipment/N
+//   board/depot/N <-depot/truck-> board/truck/N <-truck/shipment-> board/shipment/N
 //
-// A shipment without a truck is unassigned.
+// A shipment without a truck is unassigned. Each value names its depot, which is what a dispatcher's right selects by.
 
-import type { GraphObject, Index, WatchOptions } from "@dalmoor-freight/qgraph";
+import type { GraphObject, Index, Query, WatchOptions } from "@dalmoor-freight/qgraph";
 
 export const fleetKey = "board/fleet";
-const shipmentPrefix = "board/shipment/";
+export const depotPrefix = "board/depot/";
+export const shipmentPrefix = "board/shipment/";
 /** A counter of each depot and truck. */
 export const freeCapacityCounter = "free_kg";
 
 /** The value of a depot and of a truck. */
 export interface Carrier {
   name: string;
+  depot: string;
   description: string;
   capacityKg: number;
 }
 
 export interface Shipment {
   reference: string;
+  depot: string;
+  /** What a search finds it by. */
+  words: string[];
   cargo: string;
   destination: string;
   weightKg: number;
@@ -37,28 +42,68 @@ export interface Move {
   isSimulated?: boolean;
 }
 
+/** The servers refuse a shipment that does not fit, whoever writes it. */
+export const shipmentSchema = {
+  type: "object",
+  required: ["reference", "depot", "weightKg", "dueAt"],
+  properties: {
+    reference: { type: "string", pattern: "^DF-[0-9]+$" },
+    depot: { type: "string" },
+    words: { type: "array", items: { type: "string" } },
+    weightKg: { type: "integer", minimum: 1 },
+    service: { enum: ["standard", "express", "chilled"] },
+    dueAt: { type: "string", format: "date-time" },
+  },
+};
+
+/** Returns an index of all shipments for the head office, and one that has each depot's on one shard. */
+function defineShipmentIndexes(name: string, fields: string[], where: string[] = []): Index[] {
+  return [
+    { name: `board-${name}`, prefix: shipmentPrefix, fields, where },
+    { name: `board-depot-${name}`, prefix: shipmentPrefix, fields: ["depot", ...fields], where, partitionBy: "depot" },
+  ];
+}
+
 export const indexes: Index[] = [
-  { name: "board-due", prefix: shipmentPrefix, fields: ["dueAt:time"], where: ["truck:ref = null"] },
+  { name: "board-depots", prefix: depotPrefix, fields: ["depot"] },
   { name: "board-reference", prefix: shipmentPrefix, fields: ["reference"], unique: true },
-  { name: "board-referrers", prefix: shipmentPrefix, fields: ["*:ref"] },
+  ...defineShipmentIndexes("unassigned", ["dueAt:time", "weightKg"], ["truck:ref = null"]),
+  ...defineShipmentIndexes("words", ["words[]:nocase"]),
+  ...defineShipmentIndexes("truck", ["truck:ref"]),
 ];
 
-/** Every depot, truck and assigned shipment, with the free capacities. */
-export const fleetQuery: WatchOptions = { traversal: { roots: [fleetKey], depth: 3 }, counters: [freeCapacityCounter] };
+/** Selects a range of one of those pairs of indexes. Here and below, depot is "" for all depots. */
+function selectShipments(name: string, depot: string, ...equal: string[]): Query {
+  return depot ? { index: `board-depot-${name}`, equal: [depot, ...equal] } : { index: `board-${name}`, equal };
+}
+
+/** Selects the depots, their trucks and the assigned shipments, with the free capacities. */
+export function buildFleetQuery(depot: string): WatchOptions {
+  return {
+    query: { index: "board-depots", equal: depot ? [depot] : [] },
+    traversal: { labels: ["truck", "shipment"], depth: 2 },
+    counters: [freeCapacityCounter],
+  };
+}
 
 export const duePageSize = 8;
 export const searchPageSize = 5;
 
 /** Selects the unassigned shipments that are due first. */
-export function buildDueQuery(limit: number): WatchOptions {
-  return { query: { index: "board-due", limit } };
+export function buildDueQuery(depot: string, limit: number): WatchOptions {
+  return { query: { ...selectShipments("unassigned", depot), limit } };
 }
 
-/** Selects the shipments that refer to a truck, such as "truck 102", or else those whose reference starts with text. */
-export function buildSearchQuery(text: string, limit: number): WatchOptions {
+/** Selects the number and the total weight of the unassigned shipments. */
+export function buildBacklogQuery(depot: string): WatchOptions {
+  return { query: selectShipments("unassigned", depot), sum: "weightKg" };
+}
+
+/** Selects the shipments on a truck, such as "truck 102", or else those with a word that starts with text, in any case. */
+export function buildSearchQuery(depot: string, text: string, limit: number): WatchOptions {
   const truckNumber = /^truck\s*(\d+)$/i.exec(text)?.[1];
-  if (truckNumber) return { query: { refersTo: `board/truck/${truckNumber}`, prefix: shipmentPrefix, limit } };
-  return { query: { index: "board-reference", prefix: text.toUpperCase().replace(/^(?:DF[\s-]*)?(?=\d)/, "DF-"), limit } };
+  if (truckNumber) return { query: { ...selectShipments("truck", depot, `board/truck/${truckNumber}`), limit } };
+  return { query: { ...selectShipments("words", depot), prefix: text.replace(/^(?:DF[\s-]*)?(?=\d)/i, "DF-"), limit } };
 }
 
 /** Returns "" for an unassigned shipment. */

@@ -3,6 +3,7 @@ import { Board } from "./board.js";
 import { animateMovedCards, focusAdjacentTarget, FocusKeeper } from "./cards.js";
 import { MoveNotice, OutageBanner } from "./notices.js";
 import { Sidebar } from "./sidebar.js";
+import { SignIn } from "./sign_in.js";
 import { isSimulating, setSimulating } from "./simulator.js";
 import { Store } from "./store.js";
 
@@ -19,6 +20,7 @@ function Page({ store }: { store: Store }) {
           <i class="dot" />
           {connectionLabels[store.connection]}
         </span>
+        <SignIn />
         <label>
           <input type="checkbox" checked={isSimulating()} onChange={(event) => setSimulating(event.currentTarget.checked)} />
           Simulate a dispatcher

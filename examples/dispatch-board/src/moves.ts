@@ -88,7 +88,7 @@ export class MoveLog {
   }
 
   #describeRefusal(error: unknown, move: Move, { weightKg }: Shipment): string {
-    if (error instanceof FunctionError && error.functionCode === "already_moved") return alreadyMovedText;
+    if (error instanceof FunctionError && ["already_moved", "other_depot"].includes(error.functionCode)) return alreadyMovedText;
     if (hasCode(error, "unavailable", "timeout")) return "Too many servers are down.";
     if (hasCode(error, "overloaded")) return "The servers are busy. Try again.";
     if (!hasCode(error, "bound")) return (error as Error).message;

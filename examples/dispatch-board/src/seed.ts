@@ -1,11 +1,12 @@
-import type { Ref, Transaction } from "@dalmoor-freight/qgraph";
-import { type Carrier, fleetKey, freeCapacityCounter, type Shipment } from "./fleet.js";
+import type { Client, Ref, Transaction } from "@dalmoor-freight/qgraph";
+import { type Carrier, fleetKey, freeCapacityCounter, indexes, type Shipment, shipmentPrefix, shipmentSchema } from "./fleet.js";
 
 const depots = [
   ["Glasgow", "Scotland"],
   ["Leeds", "North of England"],
   ["Bristol", "South West and Wales"],
 ] as const;
+export const depotNames = depots.map(([name]) => name);
 const vehicles = [
   ["Curtainsider", 24_000],
   ["Box trailer", 20_000],
@@ -17,12 +18,15 @@ const chilledCargoes = ["Dairy", "Produce", "Seafood"];
 const destinations = ["Aberdeen", "Cardiff", "Dover", "Exeter", "Hull", "Inverness", "Liverpool", "London", "Norwich", "Oxford", "Swansea", "York", "Derby"];
 const unassignedShipmentCount = 30;
 
-function createShipment(index: number): Shipment {
+function createShipment(index: number, depot: string): Shipment {
   const cargo = cargoes[index % cargoes.length]!;
+  const [reference, destination] = [`DF-${4100 + index}`, destinations[(index * 5) % destinations.length]!];
   return {
-    reference: `DF-${4100 + index}`,
+    reference,
+    depot,
+    words: [...new Set([reference, cargo, ...cargo.split(" "), destination])],
     cargo,
-    destination: destinations[(index * 5) % destinations.length]!,
+    destination,
     weightKg: 1500 + ((index * 37) % 40) * 100,
     service: chilledCargoes.includes(cargo) ? "chilled" : index % 4 === 2 ? "express" : "standard",
     dueAt: new Date(Date.now() + (30 + ((index * 23) % 60) * 12) * 60_000).toISOString(),
@@ -30,13 +34,19 @@ function createShipment(index: number): Shipment {
   };
 }
 
+/** Creates what is missing of the indexes, the schema and the sample fleet. It needs the admin right. */
+export async function setUpBoard(client: Client): Promise<void> {
+  await Promise.all([...indexes.map((index) => client.createIndex(index)), client.setSchema(shipmentPrefix, shipmentSchema)]);
+  await client.update(seedFleet);
+}
+
 /** Creates the sample fleet unless it exists. Of several windows that start at once, one does. */
-export async function seedFleet(tx: Transaction): Promise<void> {
+async function seedFleet(tx: Transaction): Promise<void> {
   const [fleet] = await tx.getMany([fleetKey]);
   if (fleet.exists) return;
   let shipmentCount = 0;
-  const addShipment = (refs: Ref[]) => {
-    const shipment = createShipment(++shipmentCount);
+  const addShipment = (depot: string, refs: Ref[]) => {
+    const shipment = createShipment(++shipmentCount, depot);
     const key = `board/shipment/${shipmentCount}`;
     tx.putJson(key, shipment, refs);
     return { key, weightKg: shipment.weightKg };
@@ -49,19 +59,18 @@ export async function seedFleet(tx: Transaction): Promise<void> {
   tx.putJson(fleetKey, { name: "Dalmoor Freight" });
   for (const [depotIndex, [name, description]] of depots.entries()) {
     const depotKey = `board/depot/${depotIndex + 1}`;
-    addCarrier(depotKey, { name, description, capacityKg: 60_000 }, []);
-    tx.addRef(fleetKey, { label: "depot", key: depotKey });
+    addCarrier(depotKey, { name, depot: name, description, capacityKg: 60_000 }, []);
     for (const [vehicleIndex, [vehicle, capacityKg]] of vehicles.entries()) {
       const truckNumber = 100 * (depotIndex + 1) + vehicleIndex + 1;
       const truckKey = `board/truck/${truckNumber}`;
-      addCarrier(truckKey, { name: `Truck ${truckNumber}`, description: vehicle, capacityKg }, [{ label: "depot", key: depotKey }]);
+      addCarrier(truckKey, { name: `Truck ${truckNumber}`, depot: name, description: vehicle, capacityKg }, [{ label: "depot", key: depotKey }]);
       tx.addRef(depotKey, { label: "truck", key: truckKey });
       for (let count = 2 + ((depotIndex + vehicleIndex) % 2); count > 0; count--) {
-        const { key, weightKg } = addShipment([{ label: "truck", key: truckKey }]);
+        const { key, weightKg } = addShipment(name, [{ label: "truck", key: truckKey }]);
         tx.addRef(truckKey, { label: "shipment", key });
         for (const carrierKey of [truckKey, depotKey]) tx.add(carrierKey, freeCapacityCounter, -weightKg);
       }
     }
   }
-  for (let count = unassignedShipmentCount; count > 0; count--) addShipment([]);
+  for (let count = unassignedShipmentCount; count > 0; count--) addShipment(depotNames[count % depots.length]!, []);
 }

@@ -22,7 +22,7 @@ function Search({ store }: { store: Store }) {
       <header>
         <h2>Find a load</h2>
       </header>
-      <input type="search" aria-label="Reference or truck" placeholder="DF-4112, or truck 102" maxLength={40} onInput={(event) => store.setSearchText(event.currentTarget.value)} />
+      <input type="search" aria-label="Reference, cargo, destination or truck" placeholder="DF-4112, steel, or truck 102" maxLength={40} onInput={(event) => store.setSearchText(event.currentTarget.value)} />
       {store.search?.isLoaded && shipments.length === 0 && <p class="muted">No load matches.</p>}
       {shipments.map((shipment) => (
         <button key={shipment.key} class="result" title="Select this load" onClick={() => store.select(shipment)}>
@@ -61,7 +61,7 @@ function Servers({ store }: { store: Store }) {
       <p class="muted">
         Kill any {faultTolerance} servers and keep dragging.
         <br />
-        <a href={store.sessionServerUrl ?? servers.find((server) => server.running)?.url} target="_blank">
+        <a href={(servers.find((server) => server.running && store.isSessionServer(server)) ?? servers.find((server) => server.running))?.url} target="_blank">
           Status page
         </a>
       </p>
@@ -70,7 +70,7 @@ function Servers({ store }: { store: Store }) {
 }
 
 function ServerRow({ store, server }: { store: Store; server: Server }) {
-  const isSessionServer = server.running && server.url === store.sessionServerUrl;
+  const isSessionServer = server.running && store.isSessionServer(server);
   const toggle = (event: MouseEvent) => {
     if (event.detail < 2) void store.cluster.toggleServer(server); // the second click of a double click would undo the first
   };

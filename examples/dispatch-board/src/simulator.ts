@@ -1,4 +1,4 @@
-import { fleetKey, type Move, type Shipment } from "./fleet.js";
+import type { Move, Shipment } from "./fleet.js";
 import type { LiveView } from "./view.js";
 
 export const simulationIntervalMs = 1500;
@@ -9,18 +9,21 @@ export function isSimulating(): boolean {
 }
 
 export function setSimulating(isEnabled: boolean): void {
-  history.replaceState(null, "", isEnabled ? location.pathname : "?simulate=off");
+  const url = new URL(location.href);
+  if (isEnabled) url.searchParams.delete("simulate");
+  else url.searchParams.set("simulate", "off");
+  history.replaceState(null, "", url);
 }
 
 /** Plays another dispatcher, who takes a load from a full truck to an empty one, but none that a user has moved. */
 export function chooseSimulatedMove(fleet: LiveView): Move | undefined {
   const trucks = fleet
-    .listTargets(fleetKey, "depot")
+    .listDepots()
     .flatMap((depot) => depot.listRefs("truck"))
     .map((key) => ({ key, score: fleet.getCarrier(key).freeKg / fleet.getCarrier(key).capacityKg + Math.random() / 2 }))
     .sort((first, second) => first.score - second.score);
   const [from, to] = [trucks[0]?.key, trucks.at(-1)?.key];
-  if (!from || !to) return undefined;
+  if (!from || !to || from === to) return undefined;
   const shipment = fleet.listTargets(from, "shipment").find((object) => !object.json<Shipment>().isManual);
   return shipment && { shipment: shipment.key, from, to, isSimulated: true };
 }

@@ -1,9 +1,10 @@
 import { Client, type GraphObject, hasCode, PendingError } from "@dalmoor-freight/qgraph";
-import { DemoCluster } from "./cluster.js";
-import { buildDueQuery, buildSearchQuery, duePageSize, fleetQuery, getTruckKey, indexes, searchPageSize } from "./fleet.js";
+import { DemoCluster, getSessionUrl, type Server } from "./cluster.js";
+import { buildBacklogQuery, buildDueQuery, buildFleetQuery, buildSearchQuery, duePageSize, getTruckKey, searchPageSize } from "./fleet.js";
 import { callMove, MoveLog } from "./moves.js";
 import { PagedView } from "./paged_view.js";
-import { seedFleet } from "./seed.js";
+import { setUpBoard } from "./seed.js";
+import { fetchToken, signedInDepot } from "./sign_in.js";
 import { chooseSimulatedMove, isSimulating, simulationIntervalMs } from "./simulator.js";
 import { LiveView } from "./view.js";
 
@@ -28,15 +29,16 @@ export class Store {
   readonly #notify = () => this.#handleChange();
   readonly cluster = new DemoCluster(this.#notify);
   readonly fleet = new LiveView(this.#notify);
-  readonly due = new PagedView(buildDueQuery, duePageSize, this.#notify);
+  readonly due = new PagedView((limit) => buildDueQuery(signedInDepot, limit), duePageSize, this.#notify);
+  readonly backlog = new LiveView(this.#notify);
   readonly moves = new MoveLog(this.fleet, this.#notify);
   search: PagedView | undefined;
-  sessionServerUrl: string | undefined;
   /** The shipment that the user drags or has selected, as it was at that moment. */
   selected: GraphObject | undefined;
   /** An error that no retry can end. */
   failure: Error | undefined;
   #client: Client | undefined;
+  #sessionServerUrl: string | undefined;
   #freezeTimer: ReturnType<typeof setTimeout> | undefined;
   #isStalled = false;
   #isDragged = false;
@@ -56,19 +58,26 @@ export class Store {
   /** Connects, creates what is missing, and starts the live queries. */
   async start(): Promise<void> {
     await this.cluster.loaded;
-    const urls = this.cluster.servers.map((server) => server.url);
+    const urls = this.cluster.servers.map(getSessionUrl);
     urls.push(...urls.splice(0, Math.floor(Math.random() * urls.length))); // spreads the windows over the servers
     const onConnectionChange = (url: string | undefined) => {
-      this.sessionServerUrl = url;
+      this.#sessionServerUrl = url;
       this.onChange();
     };
-    const client = await retryDuringOutage(() => Client.connect({ urls, onConnectionChange }));
-    await retryDuringOutage(() => Promise.all(indexes.map((index) => client.createIndex(index))));
-    await retryDuringOutage(() => client.update(seedFleet));
+    const connect = (depot: string, options = {}) =>
+      retryDuringOutage(() => Client.connect({ urls, discoverServers: false, token: () => fetchToken(depot), ...options }));
+    const administrator = await connect(""); // a real deployment would do this once, not in each page
+    await retryDuringOutage(() => setUpBoard(administrator)).finally(() => administrator.close());
+    const client = await connect(signedInDepot, { onConnectionChange });
     this.#client = client;
-    this.fleet.run(client, fleetQuery).catch(this.fail);
+    this.fleet.run(client, buildFleetQuery(signedInDepot)).catch(this.fail);
+    this.backlog.run(client, buildBacklogQuery(signedInDepot)).catch(this.fail);
     for (const view of [this.due, this.search]) this.#runView(view);
     setInterval(() => this.#simulateMove(client), simulationIntervalMs);
+  }
+
+  isSessionServer(server: Server): boolean {
+    return getSessionUrl(server) === this.#sessionServerUrl;
   }
 
   readonly fail = (error: Error): void => {
@@ -86,7 +95,7 @@ export class Store {
 
   setSearchText(text: string): void {
     this.search?.close();
-    this.search = text.trim() ? new PagedView((limit) => buildSearchQuery(text.trim(), limit), searchPageSize, this.#notify) : undefined;
+    this.search = text.trim() ? new PagedView((limit) => buildSearchQuery(signedInDepot, text.trim(), limit), searchPageSize, this.#notify) : undefined;
     this.#runView(this.search);
     this.onChange();
   }

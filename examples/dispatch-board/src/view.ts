@@ -1,9 +1,10 @@
-import type { Client, Frame, GraphObject, WatchOptions } from "@dalmoor-freight/qgraph";
-import { type Carrier, freeCapacityCounter } from "./fleet.js";
+import type { Client, Frame, GraphObject, Totals, WatchOptions } from "@dalmoor-freight/qgraph";
+import { type Carrier, depotPrefix, freeCapacityCounter } from "./fleet.js";
 
 /** The result of a live query. It changes only by whole frames, so it is always a consistent snapshot. */
 export class LiveView {
   readonly objects = new Map<string, GraphObject>();
+  totals: Totals | undefined;
   isLoaded = false;
   isCurrent = false;
   #members: readonly string[] = [];
@@ -53,12 +54,16 @@ export class LiveView {
     for (const { key, name, value } of frame.counters) {
       if (name === freeCapacityCounter) this.#freeCapacities.set(key, Number(value));
     }
-    this.#members = frame.members;
+    [this.#members, this.totals] = [frame.members, frame.totals];
     this.isLoaded = true;
   }
 
   listMembers(): GraphObject[] {
     return this.#members.map((key) => this.objects.get(key)!);
+  }
+
+  listDepots(): GraphObject[] {
+    return this.#members.filter((key) => key.startsWith(depotPrefix)).sort().map((key) => this.objects.get(key)!);
   }
 
   /** Returns the objects that key refers to with label. */

@@ -3,11 +3,11 @@ import type { Browser, Page } from "playwright-core";
 import { TestCluster } from "../../../clients/typescript/test/cluster.js";
 import { launchBrowser, openWindow } from "./browser.js";
 
-/** The `qgraph demo` and the browser of one test file. */
+/** The `qgraph demo` and the browser of one test file. The demo of a file NAME_tls.test.ts has --tls. */
 export const demo = {} as { cluster: TestCluster; browser: Browser; boardUrl: string };
 
 before(async () => {
-  demo.cluster = await TestCluster.start("demo", "--rate", "20");
+  demo.cluster = await TestCluster.start("demo", "--rate", "20", ...(process.argv[1]!.endsWith("_tls.test.ts") ? ["--tls"] : []));
   demo.boardUrl = /dispatch board (\S+)/.exec(demo.cluster.output)![1]!;
   demo.browser = await launchBrowser("--host-resolver-rules=MAP rebound.test 127.0.0.1");
 });
@@ -25,8 +25,8 @@ export const selectShipment = (shipment: number) => `[data-key="board/shipment/$
 export const selectTruck = (truck: number) => `[data-key="board/truck/${truck}"]`;
 
 /** Opens the board without its simulator, and waits until it is live. */
-export async function openBoard(options?: Parameters<typeof openWindow>[2]): Promise<Page> {
-  const page = await openWindow(demo.browser, `${demo.boardUrl}?simulate=off`, options);
+export async function openBoard(options?: Parameters<typeof openWindow>[2], depot = ""): Promise<Page> {
+  const page = await openWindow(demo.browser, `${demo.boardUrl}?simulate=off&depot=${depot}`, options);
   page.setDefaultTimeout(60_000);
   await page.waitForSelector("main.live");
   return page;

@@ -128,7 +128,7 @@ test("the simulator keeps to its own loads and out of the user's list, and stays
 test("a double click kills a server once", async () => {
   const page = await openBoard();
   const actions: string[] = [];
-  page.on("request", (request) => actions.push(request.url().split("/").slice(-2).join("/")));
+  page.on("request", (request) => request.url().includes("/servers/") && actions.push(request.url().split("/").slice(-2).join("/")));
   await page.hover('[data-server="s1"] button');
   for (const clickCount of [1, 2]) {
     await page.mouse.down({ clickCount });
