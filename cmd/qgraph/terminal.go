@@ -65,7 +65,8 @@ func (w *terminalWriter) Write(data []byte) (int, error) {
 
 // isControlCharacter reports whether character can move the cursor, start an escape sequence or reorder text.
 func isControlCharacter(character rune) bool {
-	return unicode.In(character, unicode.Cc, unicode.Zl, unicode.Zp, unicode.Bidi_Control)
+	isPrintableASCII := character >= ' ' && character <= '~'
+	return !isPrintableASCII && unicode.In(character, unicode.Cc, unicode.Zl, unicode.Zp, unicode.Bidi_Control)
 }
 
 // formatKey returns key as one field of a line. It quotes a key that has a control character or starts with a quote.
