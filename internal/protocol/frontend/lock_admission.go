@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/fifo"
+	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -32,10 +33,13 @@ type waitList struct {
 	waitingBytes int
 	// arrivalCount and grantCount count all requests so far.
 	arrivalCount, grantCount int
+	// stalledTime sums the times in which requests have waited for long after the end of the last lease, as in a failover.
+	stalledTime, leaseEndsAt time.Duration
 
 	// These are from the last measureDelay, and zero while no request waits.
 	measuredAt     time.Duration
 	delay          time.Duration // of the oldest request of a running client
+	servingTime    time.Duration // the part of delay that is no stall
 	servedCount    int           // the requests that were granted during that delay
 	isOverloaded   bool
 	suspendedCount int // the requests of the other clients
@@ -45,6 +49,21 @@ func (w *waitList) addWaiter(r *lockRequest) {
 	w.arrivalCount++
 	r.arrivalNumber, r.earlierGrantCount = w.arrivalCount, w.grantCount
 	w.waiters, w.waitingBytes = append(w.waiters, r), w.waitingBytes+r.bytes
+	r.earlierStalledTime = w.stalledTime + w.measureStall(r.arrivedAt)
+}
+
+// measureStall returns the length of the current stall, or 0. A request must be waiting.
+func (w *waitList) measureStall(now time.Duration) time.Duration {
+	if gap := now - max(w.leaseEndsAt, w.waiters[0].arrivedAt); gap > timeouts.Poll {
+		return gap
+	}
+	return 0
+}
+
+// recordGrant precedes the first lease of the grant, and the removal of its members.
+func (w *waitList) recordGrant(now time.Duration, memberCount int) {
+	w.stalledTime += w.measureStall(now)
+	w.grantCount += memberCount
 }
 
 func (w *waitList) removeWaiter(r *lockRequest) {
@@ -76,7 +95,7 @@ func (w *waitList) exceedsWait(r *lockRequest, aheadCount int, marginCount, now 
 	if r.GrantCount > 0 || w.delay <= measuredDelay || age > measuredDelay || w.servedCount < minServedCount {
 		return false
 	}
-	return age+w.delay/time.Duration(w.servedCount)*time.Duration(aheadCount)-marginCount*(r.maxWait/marginDivisor) > r.maxWait
+	return age+w.servingTime/time.Duration(w.servedCount)*time.Duration(aheadCount)-marginCount*(r.maxWait/marginDivisor) > r.maxWait
 }
 
 // measureDelay returns the requests of the clients that are not suspended.
@@ -88,6 +107,7 @@ func (w *waitList) measureDelay(now time.Duration) (active []*lockRequest) {
 	w.measuredAt, w.suspendedCount = now, len(w.waiters)-len(active)
 	if len(active) > 0 {
 		w.delay, w.servedCount = now-active[0].arrivedAt, w.grantCount-active[0].earlierGrantCount
+		w.servingTime = w.delay - (w.stalledTime + w.measureStall(now) - active[0].earlierStalledTime)
 	}
 	w.isOverloaded = w.isOverloaded && len(active) > 0 && w.delay > active[len(active)-1].maxWait/measuredDelayDivisor
 	return active

@@ -60,6 +60,7 @@ type lockRequest struct {
 	queue              *lockQueue
 	// These are the counts of its waitList when it arrived.
 	arrivalNumber, earlierGrantCount int
+	earlierStalledTime               time.Duration
 }
 
 func (r *lockRequest) getRunTime() time.Duration { return time.Duration(r.RunUs) * time.Microsecond }

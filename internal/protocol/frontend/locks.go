@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/affinity"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/nodestate"
@@ -237,6 +238,7 @@ func (ls *lockService) grantLock(lock *advisoryLock) {
 	ls.process.Counters.LockGrants++
 	ls.process.Counters.BatchMembers += uint64(len(lock.members))
 	lock.lease, lock.grantedAt, lock.memberCount = computeLease(lock.members), now, len(lock.members)
+	q.statistics.recordGrant(now, lock.memberCount)
 	ls.renewLock(lock, lock.lease)
 	brief := &wire.LockGrant{Lock: lock.id, LeaseUs: uint32(lock.lease.Microseconds())}
 	grant := &wire.LockGrant{
@@ -257,7 +259,6 @@ func (ls *lockService) grantLock(lock *advisoryLock) {
 	for _, member := range lock.members[1:] {
 		ls.answerLockRequest(member, &wire.Response{Grant: brief})
 	}
-	q.statistics.grantCount += lock.memberCount
 	q.session.grants.recordGrant(now, lock.lease)
 	q.pending, q.overlapScore = nil, max(q.overlapScore-1, 0)
 	lock.members, lock.items, lock.pages = nil, nil, nil
@@ -284,7 +285,7 @@ func (ls *lockService) renewLock(lock *advisoryLock, lease time.Duration) {
 	if lock.isEnded || (now+lease-lock.expiresAt).Abs() < lock.lease/minChangedFraction || now-lock.grantedAt > maxRenewalPeriod {
 		return
 	}
-	lock.expiresAt = now + lease
+	lock.expiresAt, lock.queue.statistics.leaseEndsAt = now+lease, now+lease
 	for _, shard := range lock.shards {
 		ls.calls.sendRelease(shard, lock.id, lease)
 	}
@@ -368,7 +369,7 @@ func (ls *lockService) advanceLocks() {
 		switch q := lock.queue; {
 		case q.pending == lock && (lock.needsRestart || q.session.isClosed):
 			ls.startLock(q, lock.restartCount)
-		case lock.lease != 0 && (q.session.isClosed || ls.process.Now > lock.expiresAt+lock.lease):
+		case lock.lease != 0 && (q.session.isClosed || ls.process.Now > lock.expiresAt+min(lock.lease, timeouts.Outage)):
 			ls.endLock(lock, nil)
 		}
 	}

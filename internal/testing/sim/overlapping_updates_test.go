@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // Each update writes two of 32 objects, so at most 16 functions can run at once. 14 are offered.
@@ -46,11 +45,12 @@ func TestWorkersOnTwoOfFourObjectsAreNotRefused(t *testing.T) {
 	}
 }
 
-// A worker's turn comes after about 200 runs of 2 ms, and for some after half of their timeout. About every
-// second round has a refusal, and the first such round ends the test.
+// A worker's turn comes after about 200 runs of 2 ms, and for some after half of their timeout.
 func TestWorkersThatWaitHalfTheirTimeoutAreNotRefused(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, runWorkersOnTwoOfFourObjects(t, 200, 12))
+	if err := runWorkersOnTwoOfFourObjects(t, 200, 12); err != nil {
+		t.Error(err)
+	}
 }
 
 // runWorkersOnTwoOfFourObjects returns the last error of an update, after the first of roundCount rounds that has one.
