@@ -239,6 +239,7 @@ type PeerBatch struct {
 	RouteQueries        []uint32                    `protobuf:"varint,28,rep,packed,name=route_queries,json=routeQueries,proto3" json:"route_queries,omitempty"`
 	WatchSubscriptions  []*WatchSubscription        `protobuf:"bytes,50,rep,name=watch_subscriptions,json=watchSubscriptions,proto3" json:"watch_subscriptions,omitempty"`
 	WatchPushes         []*WatchPush                `protobuf:"bytes,51,rep,name=watch_pushes,json=watchPushes,proto3" json:"watch_pushes,omitempty"`
+	RelayedWatchPushes  []*RelayedWatchPush         `protobuf:"bytes,52,rep,name=relayed_watch_pushes,json=relayedWatchPushes,proto3" json:"relayed_watch_pushes,omitempty"`
 	SnapshotRequests    []*ForwardedSnapshotRequest `protobuf:"bytes,70,rep,name=snapshot_requests,json=snapshotRequests,proto3" json:"snapshot_requests,omitempty"`
 	BarrierRequests     []*BarrierRequest           `protobuf:"bytes,71,rep,name=barrier_requests,json=barrierRequests,proto3" json:"barrier_requests,omitempty"`
 	BarrierReplies      []*BarrierReply             `protobuf:"bytes,72,rep,name=barrier_replies,json=barrierReplies,proto3" json:"barrier_replies,omitempty"`
@@ -500,6 +501,13 @@ func (x *PeerBatch) GetWatchSubscriptions() []*WatchSubscription {
 func (x *PeerBatch) GetWatchPushes() []*WatchPush {
 	if x != nil {
 		return x.WatchPushes
+	}
+	return nil
+}
+
+func (x *PeerBatch) GetRelayedWatchPushes() []*RelayedWatchPush {
+	if x != nil {
+		return x.RelayedWatchPushes
 	}
 	return nil
 }
@@ -2693,7 +2701,7 @@ var File_qgraph_wire_v1_peer_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19qgraph/wire/v1/peer.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/affinity.proto\x1a qgraph/wire/v1/transaction.proto\x1a\x1aqgraph/wire/v1/index.proto\x1a\x1bqgraph/wire/v1/layout.proto\x1a\x19qgraph/wire/v1/call.proto\x1a\x1fqgraph/wire/v1/change_log.proto\x1a\x1bqgraph/wire/v1/client.proto\x1a\x19qgraph/wire/v1/feed.proto\x1a\x19qgraph/wire/v1/lock.proto\x1a\x1dqgraph/wire/v1/snapshot.proto\x1a\x19qgraph/wire/v1/view.proto\x1a\x1aqgraph/wire/v1/watch.proto\"\xe3\x14\n" +
+	"\x19qgraph/wire/v1/peer.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/affinity.proto\x1a qgraph/wire/v1/transaction.proto\x1a\x1aqgraph/wire/v1/index.proto\x1a\x1bqgraph/wire/v1/layout.proto\x1a\x19qgraph/wire/v1/call.proto\x1a\x1fqgraph/wire/v1/change_log.proto\x1a\x1bqgraph/wire/v1/client.proto\x1a\x19qgraph/wire/v1/feed.proto\x1a\x19qgraph/wire/v1/lock.proto\x1a\x1dqgraph/wire/v1/snapshot.proto\x1a\x19qgraph/wire/v1/view.proto\x1a\x1aqgraph/wire/v1/watch.proto\"\xb7\x15\n" +
 	"\tPeerBatch\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12-\n" +
 	"\x12target_incarnation\x18\x02 \x01(\x06R\x11targetIncarnation\x12\x1a\n" +
@@ -2724,7 +2732,8 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\x06routes\x18\x1b \x03(\v2\x15.qgraph.wire.v1.RouteR\x06routes\x12#\n" +
 	"\rroute_queries\x18\x1c \x03(\rR\frouteQueries\x12R\n" +
 	"\x13watch_subscriptions\x182 \x03(\v2!.qgraph.wire.v1.WatchSubscriptionR\x12watchSubscriptions\x12<\n" +
-	"\fwatch_pushes\x183 \x03(\v2\x19.qgraph.wire.v1.WatchPushR\vwatchPushes\x12U\n" +
+	"\fwatch_pushes\x183 \x03(\v2\x19.qgraph.wire.v1.WatchPushR\vwatchPushes\x12R\n" +
+	"\x14relayed_watch_pushes\x184 \x03(\v2 .qgraph.wire.v1.RelayedWatchPushR\x12relayedWatchPushes\x12U\n" +
 	"\x11snapshot_requests\x18F \x03(\v2(.qgraph.wire.v1.ForwardedSnapshotRequestR\x10snapshotRequests\x12I\n" +
 	"\x10barrier_requests\x18G \x03(\v2\x1e.qgraph.wire.v1.BarrierRequestR\x0fbarrierRequests\x12E\n" +
 	"\x0fbarrier_replies\x18H \x03(\v2\x1c.qgraph.wire.v1.BarrierReplyR\x0ebarrierReplies\x12E\n" +
@@ -3016,33 +3025,34 @@ var file_qgraph_wire_v1_peer_proto_goTypes = []any{
 	(*Response)(nil),                 // 25: qgraph.wire.v1.Response
 	(*WatchSubscription)(nil),        // 26: qgraph.wire.v1.WatchSubscription
 	(*WatchPush)(nil),                // 27: qgraph.wire.v1.WatchPush
-	(*ForwardedSnapshotRequest)(nil), // 28: qgraph.wire.v1.ForwardedSnapshotRequest
-	(*BarrierRequest)(nil),           // 29: qgraph.wire.v1.BarrierRequest
-	(*BarrierReply)(nil),             // 30: qgraph.wire.v1.BarrierReply
-	(*PeerFeedRequest)(nil),          // 31: qgraph.wire.v1.PeerFeedRequest
-	(*Layout)(nil),                   // 32: qgraph.wire.v1.Layout
-	(*Acknowledge)(nil),              // 33: qgraph.wire.v1.Acknowledge
-	(*Ballot)(nil),                   // 34: qgraph.wire.v1.Ballot
-	(*Configuration)(nil),            // 35: qgraph.wire.v1.Configuration
-	(*Part)(nil),                     // 36: qgraph.wire.v1.Part
-	(*Failure)(nil),                  // 37: qgraph.wire.v1.Failure
-	(*ReadRequest)(nil),              // 38: qgraph.wire.v1.ReadRequest
-	(*ScanRequest)(nil),              // 39: qgraph.wire.v1.ScanRequest
-	(*ShardLock)(nil),                // 40: qgraph.wire.v1.ShardLock
-	(*UsageRequest)(nil),             // 41: qgraph.wire.v1.UsageRequest
-	(*CatalogRequest)(nil),           // 42: qgraph.wire.v1.CatalogRequest
-	(*ShardView)(nil),                // 43: qgraph.wire.v1.ShardView
-	(*Marker)(nil),                   // 44: qgraph.wire.v1.Marker
-	(*Item)(nil),                     // 45: qgraph.wire.v1.Item
-	(*RangeRead)(nil),                // 46: qgraph.wire.v1.RangeRead
-	(*Totals)(nil),                   // 47: qgraph.wire.v1.Totals
-	(*UsageReport)(nil),              // 48: qgraph.wire.v1.UsageReport
-	(*IndexCatalog)(nil),             // 49: qgraph.wire.v1.IndexCatalog
-	(*Redirect)(nil),                 // 50: qgraph.wire.v1.Redirect
-	(*ShardViewResult)(nil),          // 51: qgraph.wire.v1.ShardViewResult
-	(*Release)(nil),                  // 52: qgraph.wire.v1.Release
-	(*Commit)(nil),                   // 53: qgraph.wire.v1.Commit
-	(*ChangeLogEnd)(nil),             // 54: qgraph.wire.v1.ChangeLogEnd
+	(*RelayedWatchPush)(nil),         // 28: qgraph.wire.v1.RelayedWatchPush
+	(*ForwardedSnapshotRequest)(nil), // 29: qgraph.wire.v1.ForwardedSnapshotRequest
+	(*BarrierRequest)(nil),           // 30: qgraph.wire.v1.BarrierRequest
+	(*BarrierReply)(nil),             // 31: qgraph.wire.v1.BarrierReply
+	(*PeerFeedRequest)(nil),          // 32: qgraph.wire.v1.PeerFeedRequest
+	(*Layout)(nil),                   // 33: qgraph.wire.v1.Layout
+	(*Acknowledge)(nil),              // 34: qgraph.wire.v1.Acknowledge
+	(*Ballot)(nil),                   // 35: qgraph.wire.v1.Ballot
+	(*Configuration)(nil),            // 36: qgraph.wire.v1.Configuration
+	(*Part)(nil),                     // 37: qgraph.wire.v1.Part
+	(*Failure)(nil),                  // 38: qgraph.wire.v1.Failure
+	(*ReadRequest)(nil),              // 39: qgraph.wire.v1.ReadRequest
+	(*ScanRequest)(nil),              // 40: qgraph.wire.v1.ScanRequest
+	(*ShardLock)(nil),                // 41: qgraph.wire.v1.ShardLock
+	(*UsageRequest)(nil),             // 42: qgraph.wire.v1.UsageRequest
+	(*CatalogRequest)(nil),           // 43: qgraph.wire.v1.CatalogRequest
+	(*ShardView)(nil),                // 44: qgraph.wire.v1.ShardView
+	(*Marker)(nil),                   // 45: qgraph.wire.v1.Marker
+	(*Item)(nil),                     // 46: qgraph.wire.v1.Item
+	(*RangeRead)(nil),                // 47: qgraph.wire.v1.RangeRead
+	(*Totals)(nil),                   // 48: qgraph.wire.v1.Totals
+	(*UsageReport)(nil),              // 49: qgraph.wire.v1.UsageReport
+	(*IndexCatalog)(nil),             // 50: qgraph.wire.v1.IndexCatalog
+	(*Redirect)(nil),                 // 51: qgraph.wire.v1.Redirect
+	(*ShardViewResult)(nil),          // 52: qgraph.wire.v1.ShardViewResult
+	(*Release)(nil),                  // 53: qgraph.wire.v1.Release
+	(*Commit)(nil),                   // 54: qgraph.wire.v1.Commit
+	(*ChangeLogEnd)(nil),             // 55: qgraph.wire.v1.ChangeLogEnd
 }
 var file_qgraph_wire_v1_peer_proto_depIdxs = []int32{
 	10, // 0: qgraph.wire.v1.PeerBatch.elections:type_name -> qgraph.wire.v1.Election
@@ -3053,68 +3063,69 @@ var file_qgraph_wire_v1_peer_proto_depIdxs = []int32{
 	12, // 5: qgraph.wire.v1.PeerBatch.routes:type_name -> qgraph.wire.v1.Route
 	26, // 6: qgraph.wire.v1.PeerBatch.watch_subscriptions:type_name -> qgraph.wire.v1.WatchSubscription
 	27, // 7: qgraph.wire.v1.PeerBatch.watch_pushes:type_name -> qgraph.wire.v1.WatchPush
-	28, // 8: qgraph.wire.v1.PeerBatch.snapshot_requests:type_name -> qgraph.wire.v1.ForwardedSnapshotRequest
-	29, // 9: qgraph.wire.v1.PeerBatch.barrier_requests:type_name -> qgraph.wire.v1.BarrierRequest
-	30, // 10: qgraph.wire.v1.PeerBatch.barrier_replies:type_name -> qgraph.wire.v1.BarrierReply
-	31, // 11: qgraph.wire.v1.PeerBatch.feed_requests:type_name -> qgraph.wire.v1.PeerFeedRequest
-	21, // 12: qgraph.wire.v1.PeerBatch.checkpoint_chunks:type_name -> qgraph.wire.v1.CheckpointChunk
-	23, // 13: qgraph.wire.v1.PeerBatch.checkpoint_replies:type_name -> qgraph.wire.v1.CheckpointReply
-	22, // 14: qgraph.wire.v1.PeerBatch.damage_report:type_name -> qgraph.wire.v1.DamageReport
-	32, // 15: qgraph.wire.v1.PeerBatch.layout:type_name -> qgraph.wire.v1.Layout
-	4,  // 16: qgraph.wire.v1.PeerBatch.layout_delta:type_name -> qgraph.wire.v1.LayoutDelta
-	7,  // 17: qgraph.wire.v1.PeerBatch.relayed:type_name -> qgraph.wire.v1.RelayedBatch
-	11, // 18: qgraph.wire.v1.PeerBatch.inheritance:type_name -> qgraph.wire.v1.Inheritance
-	32, // 19: qgraph.wire.v1.LayoutDelta.changed:type_name -> qgraph.wire.v1.Layout
-	8,  // 20: qgraph.wire.v1.Messages.accepts:type_name -> qgraph.wire.v1.Accept
-	9,  // 21: qgraph.wire.v1.Messages.accepteds:type_name -> qgraph.wire.v1.Accepted
-	13, // 22: qgraph.wire.v1.Messages.prepares:type_name -> qgraph.wire.v1.Prepare
-	14, // 23: qgraph.wire.v1.Messages.vote_replies:type_name -> qgraph.wire.v1.VoteReply
-	15, // 24: qgraph.wire.v1.Messages.decision_requests:type_name -> qgraph.wire.v1.DecisionRequest
-	16, // 25: qgraph.wire.v1.Messages.answers:type_name -> qgraph.wire.v1.Answer
-	17, // 26: qgraph.wire.v1.Messages.shard_requests:type_name -> qgraph.wire.v1.ShardRequest
-	18, // 27: qgraph.wire.v1.Messages.shard_responses:type_name -> qgraph.wire.v1.ShardResponse
-	6,  // 28: qgraph.wire.v1.Messages.invalidations:type_name -> qgraph.wire.v1.Invalidation
-	33, // 29: qgraph.wire.v1.Messages.acknowledgements:type_name -> qgraph.wire.v1.Acknowledge
-	3,  // 30: qgraph.wire.v1.RelayedBatch.batch:type_name -> qgraph.wire.v1.PeerBatch
-	34, // 31: qgraph.wire.v1.Accept.previous_ballot:type_name -> qgraph.wire.v1.Ballot
-	34, // 32: qgraph.wire.v1.Accept.entry_ballot:type_name -> qgraph.wire.v1.Ballot
-	0,  // 33: qgraph.wire.v1.Election.kind:type_name -> qgraph.wire.v1.ElectionKind
-	34, // 34: qgraph.wire.v1.Election.ballot:type_name -> qgraph.wire.v1.Ballot
-	34, // 35: qgraph.wire.v1.Election.last_ballot:type_name -> qgraph.wire.v1.Ballot
-	34, // 36: qgraph.wire.v1.Election.promise:type_name -> qgraph.wire.v1.Ballot
-	35, // 37: qgraph.wire.v1.Election.configuration:type_name -> qgraph.wire.v1.Configuration
-	36, // 38: qgraph.wire.v1.Prepare.part:type_name -> qgraph.wire.v1.Part
-	37, // 39: qgraph.wire.v1.VoteReply.failure:type_name -> qgraph.wire.v1.Failure
-	1,  // 40: qgraph.wire.v1.DecisionRequest.kind:type_name -> qgraph.wire.v1.DecisionRequestKind
-	2,  // 41: qgraph.wire.v1.Answer.state:type_name -> qgraph.wire.v1.AttemptState
-	38, // 42: qgraph.wire.v1.ShardRequest.read:type_name -> qgraph.wire.v1.ReadRequest
-	36, // 43: qgraph.wire.v1.ShardRequest.validate:type_name -> qgraph.wire.v1.Part
-	39, // 44: qgraph.wire.v1.ShardRequest.scan:type_name -> qgraph.wire.v1.ScanRequest
-	40, // 45: qgraph.wire.v1.ShardRequest.lock:type_name -> qgraph.wire.v1.ShardLock
-	41, // 46: qgraph.wire.v1.ShardRequest.usage:type_name -> qgraph.wire.v1.UsageRequest
-	42, // 47: qgraph.wire.v1.ShardRequest.catalog:type_name -> qgraph.wire.v1.CatalogRequest
-	36, // 48: qgraph.wire.v1.ShardRequest.measure:type_name -> qgraph.wire.v1.Part
-	43, // 49: qgraph.wire.v1.ShardRequest.view:type_name -> qgraph.wire.v1.ShardView
-	44, // 50: qgraph.wire.v1.ShardRequest.unchanged_since:type_name -> qgraph.wire.v1.Marker
-	37, // 51: qgraph.wire.v1.ShardResponse.failure:type_name -> qgraph.wire.v1.Failure
-	45, // 52: qgraph.wire.v1.ShardResponse.items:type_name -> qgraph.wire.v1.Item
-	46, // 53: qgraph.wire.v1.ShardResponse.range:type_name -> qgraph.wire.v1.RangeRead
-	47, // 54: qgraph.wire.v1.ShardResponse.totals:type_name -> qgraph.wire.v1.Totals
-	48, // 55: qgraph.wire.v1.ShardResponse.usage:type_name -> qgraph.wire.v1.UsageReport
-	49, // 56: qgraph.wire.v1.ShardResponse.catalog:type_name -> qgraph.wire.v1.IndexCatalog
-	45, // 57: qgraph.wire.v1.ShardResponse.prepared_items:type_name -> qgraph.wire.v1.Item
-	45, // 58: qgraph.wire.v1.ShardResponse.referents:type_name -> qgraph.wire.v1.Item
-	50, // 59: qgraph.wire.v1.ShardResponse.redirects:type_name -> qgraph.wire.v1.Redirect
-	51, // 60: qgraph.wire.v1.ShardResponse.view:type_name -> qgraph.wire.v1.ShardViewResult
-	52, // 61: qgraph.wire.v1.ShardRelease.release:type_name -> qgraph.wire.v1.Release
-	53, // 62: qgraph.wire.v1.ForwardedCommit.commit:type_name -> qgraph.wire.v1.Commit
-	34, // 63: qgraph.wire.v1.CheckpointChunk.ballot:type_name -> qgraph.wire.v1.Ballot
-	54, // 64: qgraph.wire.v1.CheckpointChunk.changes_end:type_name -> qgraph.wire.v1.ChangeLogEnd
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	28, // 8: qgraph.wire.v1.PeerBatch.relayed_watch_pushes:type_name -> qgraph.wire.v1.RelayedWatchPush
+	29, // 9: qgraph.wire.v1.PeerBatch.snapshot_requests:type_name -> qgraph.wire.v1.ForwardedSnapshotRequest
+	30, // 10: qgraph.wire.v1.PeerBatch.barrier_requests:type_name -> qgraph.wire.v1.BarrierRequest
+	31, // 11: qgraph.wire.v1.PeerBatch.barrier_replies:type_name -> qgraph.wire.v1.BarrierReply
+	32, // 12: qgraph.wire.v1.PeerBatch.feed_requests:type_name -> qgraph.wire.v1.PeerFeedRequest
+	21, // 13: qgraph.wire.v1.PeerBatch.checkpoint_chunks:type_name -> qgraph.wire.v1.CheckpointChunk
+	23, // 14: qgraph.wire.v1.PeerBatch.checkpoint_replies:type_name -> qgraph.wire.v1.CheckpointReply
+	22, // 15: qgraph.wire.v1.PeerBatch.damage_report:type_name -> qgraph.wire.v1.DamageReport
+	33, // 16: qgraph.wire.v1.PeerBatch.layout:type_name -> qgraph.wire.v1.Layout
+	4,  // 17: qgraph.wire.v1.PeerBatch.layout_delta:type_name -> qgraph.wire.v1.LayoutDelta
+	7,  // 18: qgraph.wire.v1.PeerBatch.relayed:type_name -> qgraph.wire.v1.RelayedBatch
+	11, // 19: qgraph.wire.v1.PeerBatch.inheritance:type_name -> qgraph.wire.v1.Inheritance
+	33, // 20: qgraph.wire.v1.LayoutDelta.changed:type_name -> qgraph.wire.v1.Layout
+	8,  // 21: qgraph.wire.v1.Messages.accepts:type_name -> qgraph.wire.v1.Accept
+	9,  // 22: qgraph.wire.v1.Messages.accepteds:type_name -> qgraph.wire.v1.Accepted
+	13, // 23: qgraph.wire.v1.Messages.prepares:type_name -> qgraph.wire.v1.Prepare
+	14, // 24: qgraph.wire.v1.Messages.vote_replies:type_name -> qgraph.wire.v1.VoteReply
+	15, // 25: qgraph.wire.v1.Messages.decision_requests:type_name -> qgraph.wire.v1.DecisionRequest
+	16, // 26: qgraph.wire.v1.Messages.answers:type_name -> qgraph.wire.v1.Answer
+	17, // 27: qgraph.wire.v1.Messages.shard_requests:type_name -> qgraph.wire.v1.ShardRequest
+	18, // 28: qgraph.wire.v1.Messages.shard_responses:type_name -> qgraph.wire.v1.ShardResponse
+	6,  // 29: qgraph.wire.v1.Messages.invalidations:type_name -> qgraph.wire.v1.Invalidation
+	34, // 30: qgraph.wire.v1.Messages.acknowledgements:type_name -> qgraph.wire.v1.Acknowledge
+	3,  // 31: qgraph.wire.v1.RelayedBatch.batch:type_name -> qgraph.wire.v1.PeerBatch
+	35, // 32: qgraph.wire.v1.Accept.previous_ballot:type_name -> qgraph.wire.v1.Ballot
+	35, // 33: qgraph.wire.v1.Accept.entry_ballot:type_name -> qgraph.wire.v1.Ballot
+	0,  // 34: qgraph.wire.v1.Election.kind:type_name -> qgraph.wire.v1.ElectionKind
+	35, // 35: qgraph.wire.v1.Election.ballot:type_name -> qgraph.wire.v1.Ballot
+	35, // 36: qgraph.wire.v1.Election.last_ballot:type_name -> qgraph.wire.v1.Ballot
+	35, // 37: qgraph.wire.v1.Election.promise:type_name -> qgraph.wire.v1.Ballot
+	36, // 38: qgraph.wire.v1.Election.configuration:type_name -> qgraph.wire.v1.Configuration
+	37, // 39: qgraph.wire.v1.Prepare.part:type_name -> qgraph.wire.v1.Part
+	38, // 40: qgraph.wire.v1.VoteReply.failure:type_name -> qgraph.wire.v1.Failure
+	1,  // 41: qgraph.wire.v1.DecisionRequest.kind:type_name -> qgraph.wire.v1.DecisionRequestKind
+	2,  // 42: qgraph.wire.v1.Answer.state:type_name -> qgraph.wire.v1.AttemptState
+	39, // 43: qgraph.wire.v1.ShardRequest.read:type_name -> qgraph.wire.v1.ReadRequest
+	37, // 44: qgraph.wire.v1.ShardRequest.validate:type_name -> qgraph.wire.v1.Part
+	40, // 45: qgraph.wire.v1.ShardRequest.scan:type_name -> qgraph.wire.v1.ScanRequest
+	41, // 46: qgraph.wire.v1.ShardRequest.lock:type_name -> qgraph.wire.v1.ShardLock
+	42, // 47: qgraph.wire.v1.ShardRequest.usage:type_name -> qgraph.wire.v1.UsageRequest
+	43, // 48: qgraph.wire.v1.ShardRequest.catalog:type_name -> qgraph.wire.v1.CatalogRequest
+	37, // 49: qgraph.wire.v1.ShardRequest.measure:type_name -> qgraph.wire.v1.Part
+	44, // 50: qgraph.wire.v1.ShardRequest.view:type_name -> qgraph.wire.v1.ShardView
+	45, // 51: qgraph.wire.v1.ShardRequest.unchanged_since:type_name -> qgraph.wire.v1.Marker
+	38, // 52: qgraph.wire.v1.ShardResponse.failure:type_name -> qgraph.wire.v1.Failure
+	46, // 53: qgraph.wire.v1.ShardResponse.items:type_name -> qgraph.wire.v1.Item
+	47, // 54: qgraph.wire.v1.ShardResponse.range:type_name -> qgraph.wire.v1.RangeRead
+	48, // 55: qgraph.wire.v1.ShardResponse.totals:type_name -> qgraph.wire.v1.Totals
+	49, // 56: qgraph.wire.v1.ShardResponse.usage:type_name -> qgraph.wire.v1.UsageReport
+	50, // 57: qgraph.wire.v1.ShardResponse.catalog:type_name -> qgraph.wire.v1.IndexCatalog
+	46, // 58: qgraph.wire.v1.ShardResponse.prepared_items:type_name -> qgraph.wire.v1.Item
+	46, // 59: qgraph.wire.v1.ShardResponse.referents:type_name -> qgraph.wire.v1.Item
+	51, // 60: qgraph.wire.v1.ShardResponse.redirects:type_name -> qgraph.wire.v1.Redirect
+	52, // 61: qgraph.wire.v1.ShardResponse.view:type_name -> qgraph.wire.v1.ShardViewResult
+	53, // 62: qgraph.wire.v1.ShardRelease.release:type_name -> qgraph.wire.v1.Release
+	54, // 63: qgraph.wire.v1.ForwardedCommit.commit:type_name -> qgraph.wire.v1.Commit
+	35, // 64: qgraph.wire.v1.CheckpointChunk.ballot:type_name -> qgraph.wire.v1.Ballot
+	55, // 65: qgraph.wire.v1.CheckpointChunk.changes_end:type_name -> qgraph.wire.v1.ChangeLogEnd
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_peer_proto_init() }

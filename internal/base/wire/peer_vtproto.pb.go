@@ -131,6 +131,13 @@ func (m *PeerBatch) CloneVT() *PeerBatch {
 		}
 		r.WatchPushes = tmpContainer
 	}
+	if rhs := m.RelayedWatchPushes; rhs != nil {
+		tmpContainer := make([]*RelayedWatchPush, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.RelayedWatchPushes = tmpContainer
+	}
 	if rhs := m.SnapshotRequests; rhs != nil {
 		tmpContainer := make([]*ForwardedSnapshotRequest, len(rhs))
 		for k, v := range rhs {
@@ -1153,6 +1160,20 @@ func (m *PeerBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x3
 			i--
 			dAtA[i] = 0xe2
+		}
+	}
+	if len(m.RelayedWatchPushes) > 0 {
+		for iNdEx := len(m.RelayedWatchPushes) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RelayedWatchPushes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xa2
 		}
 	}
 	if len(m.WatchPushes) > 0 {
@@ -3697,6 +3718,12 @@ func (m *PeerBatch) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.RelayedWatchPushes) > 0 {
+		for _, e := range m.RelayedWatchPushes {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if len(m.Relayed) > 0 {
 		for _, e := range m.Relayed {
 			l = e.SizeVT()
@@ -5617,6 +5644,40 @@ func (m *PeerBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.WatchPushes = append(m.WatchPushes, &WatchPush{})
 			if err := m.WatchPushes[len(m.WatchPushes)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 52:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayedWatchPushes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RelayedWatchPushes = append(m.RelayedWatchPushes, &RelayedWatchPush{})
+			if err := m.RelayedWatchPushes[len(m.RelayedWatchPushes)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

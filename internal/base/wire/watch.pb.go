@@ -523,12 +523,10 @@ type WatchSubscription struct {
 	AsksLocations bool     `protobuf:"varint,9,opt,name=asks_locations,json=asksLocations,proto3" json:"asks_locations,omitempty"`
 	MovedKeys     []string `protobuf:"bytes,10,rep,name=moved_keys,json=movedKeys,proto3" json:"moved_keys,omitempty"` // more keys, whose answers also have their bodies
 	// If set, the message only asks for a WatchPage of this key, which is already subscribed.
-	PageKey     string `protobuf:"bytes,11,opt,name=page_key,json=pageKey,proto3" json:"page_key,omitempty"`
-	HasCounters bool   `protobuf:"varint,12,opt,name=has_counters,json=hasCounters,proto3" json:"has_counters,omitempty"` // the page has counters, and the leader pushes adds while page_key stays subscribed
-	PageCut     uint64 `protobuf:"varint,13,opt,name=page_cut,json=pageCut,proto3" json:"page_cut,omitempty"`             // if set, the page should have only the changes below this microsecond
-	PageVersion uint64 `protobuf:"varint,14,opt,name=page_version,json=pageVersion,proto3" json:"page_version,omitempty"` // if the body has this version, the page omits its content
-	// If set, the message only asks for resolved times until they have passed this microsecond. Before cluster version 3, every stream gets all.
-	AwaitedTime   uint64 `protobuf:"varint,15,opt,name=awaited_time,json=awaitedTime,proto3" json:"awaited_time,omitempty"`
+	PageKey       string `protobuf:"bytes,11,opt,name=page_key,json=pageKey,proto3" json:"page_key,omitempty"`
+	HasCounters   bool   `protobuf:"varint,12,opt,name=has_counters,json=hasCounters,proto3" json:"has_counters,omitempty"` // the page has counters, and the leader pushes adds while page_key stays subscribed
+	PageCut       uint64 `protobuf:"varint,13,opt,name=page_cut,json=pageCut,proto3" json:"page_cut,omitempty"`             // if set, the page should have only the changes below this microsecond
+	PageVersion   uint64 `protobuf:"varint,14,opt,name=page_version,json=pageVersion,proto3" json:"page_version,omitempty"` // if the body has this version, the page omits its content
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -661,13 +659,6 @@ func (x *WatchSubscription) GetPageVersion() uint64 {
 	return 0
 }
 
-func (x *WatchSubscription) GetAwaitedTime() uint64 {
-	if x != nil {
-		return x.AwaitedTime
-	}
-	return 0
-}
-
 // WatchPush is what a leader sends a session server. Its fields apply in order.
 type WatchPush struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -681,6 +672,7 @@ type WatchPush struct {
 	ResolvedTimes []uint64     `protobuf:"varint,6,rep,packed,name=resolved_times,json=resolvedTimes,proto3" json:"resolved_times,omitempty"`
 	Locks         []*WatchLock `protobuf:"bytes,7,rep,name=locks,proto3" json:"locks,omitempty"`
 	ClosesStream  bool         `protobuf:"varint,8,opt,name=closes_stream,json=closesStream,proto3" json:"closes_stream,omitempty"`
+	Number        uint64       `protobuf:"varint,9,opt,name=number,proto3" json:"number,omitempty"` // counts the stream's pushes; 0 from a server before version 3
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -771,6 +763,82 @@ func (x *WatchPush) GetClosesStream() bool {
 	return false
 }
 
+func (x *WatchPush) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+// RelayedWatchPush is a push without changes, on its way through a third server. It needs cluster version 3.
+type RelayedWatchPush struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Source        uint32                 `protobuf:"varint,1,opt,name=source,proto3" json:"source,omitempty"`
+	Target        uint32                 `protobuf:"varint,2,opt,name=target,proto3" json:"target,omitempty"`
+	DirectNumber  uint64                 `protobuf:"varint,3,opt,name=direct_number,json=directNumber,proto3" json:"direct_number,omitempty"` // of the last push that was not relayed
+	Push          *WatchPush             `protobuf:"bytes,4,opt,name=push,proto3" json:"push,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayedWatchPush) Reset() {
+	*x = RelayedWatchPush{}
+	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayedWatchPush) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayedWatchPush) ProtoMessage() {}
+
+func (x *RelayedWatchPush) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayedWatchPush.ProtoReflect.Descriptor instead.
+func (*RelayedWatchPush) Descriptor() ([]byte, []int) {
+	return file_qgraph_wire_v1_watch_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RelayedWatchPush) GetSource() uint32 {
+	if x != nil {
+		return x.Source
+	}
+	return 0
+}
+
+func (x *RelayedWatchPush) GetTarget() uint32 {
+	if x != nil {
+		return x.Target
+	}
+	return 0
+}
+
+func (x *RelayedWatchPush) GetDirectNumber() uint64 {
+	if x != nil {
+		return x.DirectNumber
+	}
+	return 0
+}
+
+func (x *RelayedWatchPush) GetPush() *WatchPush {
+	if x != nil {
+		return x.Push
+	}
+	return nil
+}
+
 type WatchChange struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Item             *Item                  `protobuf:"bytes,1,opt,name=item,proto3" json:"item,omitempty"`                                                  // with a counter, it is an add, and counter_value is the delta
@@ -788,7 +856,7 @@ type WatchChange struct {
 
 func (x *WatchChange) Reset() {
 	*x = WatchChange{}
-	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +868,7 @@ func (x *WatchChange) String() string {
 func (*WatchChange) ProtoMessage() {}
 
 func (x *WatchChange) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +881,7 @@ func (x *WatchChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchChange.ProtoReflect.Descriptor instead.
 func (*WatchChange) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_watch_proto_rawDescGZIP(), []int{8}
+	return file_qgraph_wire_v1_watch_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WatchChange) GetItem() *Item {
@@ -885,7 +953,7 @@ type WatchPage struct {
 
 func (x *WatchPage) Reset() {
 	*x = WatchPage{}
-	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +965,7 @@ func (x *WatchPage) String() string {
 func (*WatchPage) ProtoMessage() {}
 
 func (x *WatchPage) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +978,7 @@ func (x *WatchPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPage.ProtoReflect.Descriptor instead.
 func (*WatchPage) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_watch_proto_rawDescGZIP(), []int{9}
+	return file_qgraph_wire_v1_watch_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WatchPage) GetHasCounters() bool {
@@ -946,7 +1014,7 @@ type WatchLock struct {
 
 func (x *WatchLock) Reset() {
 	*x = WatchLock{}
-	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1026,7 @@ func (x *WatchLock) String() string {
 func (*WatchLock) ProtoMessage() {}
 
 func (x *WatchLock) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1039,7 @@ func (x *WatchLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchLock.ProtoReflect.Descriptor instead.
 func (*WatchLock) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_watch_proto_rawDescGZIP(), []int{10}
+	return file_qgraph_wire_v1_watch_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WatchLock) GetKey() string {
@@ -1048,7 +1116,7 @@ const file_qgraph_wire_v1_watch_proto_rawDesc = "" +
 	"\n" +
 	"kept_count\x18\x02 \x01(\rR\tkeptCount\x12\x1d\n" +
 	"\n" +
-	"added_keys\x18\x03 \x03(\tR\taddedKeys\"\xd2\x03\n" +
+	"added_keys\x18\x03 \x03(\tR\taddedKeys\"\xaf\x03\n" +
 	"\x11WatchSubscription\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12!\n" +
 	"\fopens_stream\x18\x02 \x01(\bR\vopensStream\x12#\n" +
@@ -1065,8 +1133,7 @@ const file_qgraph_wire_v1_watch_proto_rawDesc = "" +
 	"\bpage_key\x18\v \x01(\tR\apageKey\x12!\n" +
 	"\fhas_counters\x18\f \x01(\bR\vhasCounters\x12\x19\n" +
 	"\bpage_cut\x18\r \x01(\x04R\apageCut\x12!\n" +
-	"\fpage_version\x18\x0e \x01(\x04R\vpageVersion\x12!\n" +
-	"\fawaited_time\x18\x0f \x01(\x04R\vawaitedTime\"\xae\x02\n" +
+	"\fpage_version\x18\x0e \x01(\x04R\vpageVersion\"\xc6\x02\n" +
 	"\tWatchPush\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x125\n" +
 	"\achanges\x18\x02 \x03(\v2\x1b.qgraph.wire.v1.WatchChangeR\achanges\x12!\n" +
@@ -1075,7 +1142,13 @@ const file_qgraph_wire_v1_watch_proto_rawDesc = "" +
 	"\x06shards\x18\x05 \x03(\rR\x06shards\x12%\n" +
 	"\x0eresolved_times\x18\x06 \x03(\x04R\rresolvedTimes\x12/\n" +
 	"\x05locks\x18\a \x03(\v2\x19.qgraph.wire.v1.WatchLockR\x05locks\x12#\n" +
-	"\rcloses_stream\x18\b \x01(\bR\fclosesStream\"\xdd\x02\n" +
+	"\rcloses_stream\x18\b \x01(\bR\fclosesStream\x12\x16\n" +
+	"\x06number\x18\t \x01(\x04R\x06number\"\x96\x01\n" +
+	"\x10RelayedWatchPush\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\rR\x06source\x12\x16\n" +
+	"\x06target\x18\x02 \x01(\rR\x06target\x12#\n" +
+	"\rdirect_number\x18\x03 \x01(\x04R\fdirectNumber\x12-\n" +
+	"\x04push\x18\x04 \x01(\v2\x19.qgraph.wire.v1.WatchPushR\x04push\"\xdd\x02\n" +
 	"\vWatchChange\x12(\n" +
 	"\x04item\x18\x01 \x01(\v2\x14.qgraph.wire.v1.ItemR\x04item\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x04R\x04time\x12\x1f\n" +
@@ -1109,7 +1182,7 @@ func file_qgraph_wire_v1_watch_proto_rawDescGZIP() []byte {
 	return file_qgraph_wire_v1_watch_proto_rawDescData
 }
 
-var file_qgraph_wire_v1_watch_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_qgraph_wire_v1_watch_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_qgraph_wire_v1_watch_proto_goTypes = []any{
 	(*WatchRequest)(nil),      // 0: qgraph.wire.v1.WatchRequest
 	(*HeldObjects)(nil),       // 1: qgraph.wire.v1.HeldObjects
@@ -1119,36 +1192,38 @@ var file_qgraph_wire_v1_watch_proto_goTypes = []any{
 	(*MemberRun)(nil),         // 5: qgraph.wire.v1.MemberRun
 	(*WatchSubscription)(nil), // 6: qgraph.wire.v1.WatchSubscription
 	(*WatchPush)(nil),         // 7: qgraph.wire.v1.WatchPush
-	(*WatchChange)(nil),       // 8: qgraph.wire.v1.WatchChange
-	(*WatchPage)(nil),         // 9: qgraph.wire.v1.WatchPage
-	(*WatchLock)(nil),         // 10: qgraph.wire.v1.WatchLock
-	(*Query)(nil),             // 11: qgraph.wire.v1.Query
-	(*Item)(nil),              // 12: qgraph.wire.v1.Item
-	(*Failure)(nil),           // 13: qgraph.wire.v1.Failure
-	(*Totals)(nil),            // 14: qgraph.wire.v1.Totals
-	(*Counter)(nil),           // 15: qgraph.wire.v1.Counter
+	(*RelayedWatchPush)(nil),  // 8: qgraph.wire.v1.RelayedWatchPush
+	(*WatchChange)(nil),       // 9: qgraph.wire.v1.WatchChange
+	(*WatchPage)(nil),         // 10: qgraph.wire.v1.WatchPage
+	(*WatchLock)(nil),         // 11: qgraph.wire.v1.WatchLock
+	(*Query)(nil),             // 12: qgraph.wire.v1.Query
+	(*Item)(nil),              // 13: qgraph.wire.v1.Item
+	(*Failure)(nil),           // 14: qgraph.wire.v1.Failure
+	(*Totals)(nil),            // 15: qgraph.wire.v1.Totals
+	(*Counter)(nil),           // 16: qgraph.wire.v1.Counter
 }
 var file_qgraph_wire_v1_watch_proto_depIdxs = []int32{
 	2,  // 0: qgraph.wire.v1.WatchRequest.query:type_name -> qgraph.wire.v1.LiveQuery
 	1,  // 1: qgraph.wire.v1.WatchRequest.held:type_name -> qgraph.wire.v1.HeldObjects
-	11, // 2: qgraph.wire.v1.LiveQuery.range:type_name -> qgraph.wire.v1.Query
-	11, // 3: qgraph.wire.v1.LiveQuery.root_range:type_name -> qgraph.wire.v1.Query
-	12, // 4: qgraph.wire.v1.WatchFrame.items:type_name -> qgraph.wire.v1.Item
+	12, // 2: qgraph.wire.v1.LiveQuery.range:type_name -> qgraph.wire.v1.Query
+	12, // 3: qgraph.wire.v1.LiveQuery.root_range:type_name -> qgraph.wire.v1.Query
+	13, // 4: qgraph.wire.v1.WatchFrame.items:type_name -> qgraph.wire.v1.Item
 	4,  // 5: qgraph.wire.v1.WatchFrame.members:type_name -> qgraph.wire.v1.MemberEdit
-	13, // 6: qgraph.wire.v1.WatchFrame.failure:type_name -> qgraph.wire.v1.Failure
-	14, // 7: qgraph.wire.v1.WatchFrame.totals:type_name -> qgraph.wire.v1.Totals
+	14, // 6: qgraph.wire.v1.WatchFrame.failure:type_name -> qgraph.wire.v1.Failure
+	15, // 7: qgraph.wire.v1.WatchFrame.totals:type_name -> qgraph.wire.v1.Totals
 	5,  // 8: qgraph.wire.v1.MemberEdit.runs:type_name -> qgraph.wire.v1.MemberRun
-	8,  // 9: qgraph.wire.v1.WatchPush.changes:type_name -> qgraph.wire.v1.WatchChange
-	10, // 10: qgraph.wire.v1.WatchPush.locks:type_name -> qgraph.wire.v1.WatchLock
-	12, // 11: qgraph.wire.v1.WatchChange.item:type_name -> qgraph.wire.v1.Item
-	15, // 12: qgraph.wire.v1.WatchChange.counters:type_name -> qgraph.wire.v1.Counter
-	9,  // 13: qgraph.wire.v1.WatchChange.page:type_name -> qgraph.wire.v1.WatchPage
-	8,  // 14: qgraph.wire.v1.WatchPage.later_changes:type_name -> qgraph.wire.v1.WatchChange
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	9,  // 9: qgraph.wire.v1.WatchPush.changes:type_name -> qgraph.wire.v1.WatchChange
+	11, // 10: qgraph.wire.v1.WatchPush.locks:type_name -> qgraph.wire.v1.WatchLock
+	7,  // 11: qgraph.wire.v1.RelayedWatchPush.push:type_name -> qgraph.wire.v1.WatchPush
+	13, // 12: qgraph.wire.v1.WatchChange.item:type_name -> qgraph.wire.v1.Item
+	16, // 13: qgraph.wire.v1.WatchChange.counters:type_name -> qgraph.wire.v1.Counter
+	10, // 14: qgraph.wire.v1.WatchChange.page:type_name -> qgraph.wire.v1.WatchPage
+	9,  // 15: qgraph.wire.v1.WatchPage.later_changes:type_name -> qgraph.wire.v1.WatchChange
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_watch_proto_init() }
@@ -1158,14 +1233,14 @@ func file_qgraph_wire_v1_watch_proto_init() {
 	}
 	file_qgraph_wire_v1_query_proto_init()
 	file_qgraph_wire_v1_transaction_proto_init()
-	file_qgraph_wire_v1_watch_proto_msgTypes[8].OneofWrappers = []any{}
+	file_qgraph_wire_v1_watch_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qgraph_wire_v1_watch_proto_rawDesc), len(file_qgraph_wire_v1_watch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,7 +34,7 @@ func countBatch(counters *nodestate.Counters, causes causeSet, batch *wire.PeerB
 		counters.CommitBatches++
 	case causes&causeRead != 0:
 		counters.ReadBatches++
-	case len(batch.WatchPushes)+len(batch.WatchSubscriptions) > 0:
+	case len(batch.WatchPushes)+len(batch.RelayedWatchPushes)+len(batch.WatchSubscriptions) > 0:
 		counters.WatchBatches++
 	case causes&causeEchoRequest != 0:
 		counters.EchoRequestBatches++

@@ -217,6 +217,11 @@ func (t *Table) IsOnProbation(server uint32) bool {
 	return t.GetStableDuration(server) < t.get(server).probation.GetDuration()
 }
 
+// HasFailedRepeatedly reports whether server is on a probation that is longer than that after a first failure.
+func (t *Table) HasFailedRepeatedly(server uint32) bool {
+	return t.get(server).probation.GetDuration() > timeouts.Settling && t.IsOnProbation(server)
+}
+
 // GetRoundTrip returns the smoothed round trip to server.
 func (t *Table) GetRoundTrip(server uint32) time.Duration { return t.get(server).roundTrip }
 

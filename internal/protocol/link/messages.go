@@ -1,6 +1,10 @@
 package link
 
-import "github.com/dalmoor-freight/qgraph/internal/base/wire"
+import (
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
 
 // Each method encodes its message at once. They take concrete types, because a message passed as an
 // interface would have to be on the heap.
@@ -87,6 +91,12 @@ func (t *Table) SendEncodedShardResponse(server uint32, encoded []byte) {
 // SendInvalidation sends a deferred Invalidation.
 func (t *Table) SendInvalidation(server uint32, m *wire.Invalidation) {
 	wire.MustEncode(m.MarshalToSizedBufferVT(t.sendDeferred(server, deferralTimeout).ReserveMessage(wire.KindInvalidation, m.SizeVT())))
+}
+
+// SendRelayedWatchPush passes relayed, which it keeps until then, to its target with the link's next batch, or at the next tick.
+func (t *Table) SendRelayedWatchPush(relayed *wire.RelayedWatchPush) {
+	batch := t.sendDeferred(relayed.Target, time.Nanosecond)
+	batch.RelayedWatchPushes = append(batch.RelayedWatchPushes, relayed)
 }
 
 // SendAcknowledge sends a client's acknowledgement, deferred.

@@ -61,8 +61,10 @@ func (n *Node) dispatch(from uint32, batch *wire.PeerBatch) {
 		in, _ := n.queueForExecutor(from, release.Shard, 0)
 		in.release = release
 	}
-	if len(batch.ForwardedResponses)+len(batch.WatchPushes) > 0 {
-		n.queueForFrontend(from, 0).batch = &wire.PeerBatch{ForwardedResponses: batch.ForwardedResponses, WatchPushes: batch.WatchPushes}
+	if len(batch.ForwardedResponses)+len(batch.WatchPushes)+len(batch.RelayedWatchPushes) > 0 {
+		n.queueForFrontend(from, 0).batch = &wire.PeerBatch{
+			ForwardedResponses: batch.ForwardedResponses, WatchPushes: batch.WatchPushes, RelayedWatchPushes: batch.RelayedWatchPushes,
+		}
 	}
 	if hasOrderedFields(batch) {
 		n.drainInboxes()

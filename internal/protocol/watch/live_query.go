@@ -80,8 +80,7 @@ type liveQuery struct {
 
 	cut uint64
 	// minCut is above the commit times that the latest watcher's client has seen.
-	minCut      uint64
-	awaitedTime uint64 // the highest that its frontier has had to pass
+	minCut uint64
 	// heldSince is the cluster time since which no cut has been published, or 0 if the current one has.
 	heldSince     uint64
 	cutChosenAt   time.Duration
@@ -202,9 +201,6 @@ func (q *liveQuery) advance(h *Hub) {
 			q.raiseCut(h, q.frontier)
 			q.tryCut(h)
 		}
-	}
-	if q.hasWork() {
-		q.awaitTime(h, max(q.cut, q.minCut))
 	}
 }
 

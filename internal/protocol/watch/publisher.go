@@ -41,10 +41,9 @@ type stream struct {
 	answers   link.Window
 	shards    []uint32 // those that list this stream
 
-	awaited awaitedTimes
-	// The Publisher's pushCount and period, and the time, when it last pushed resolved times.
-	timesPush, timesPeriod uint64
-	timesPushedAt          time.Duration
+	// The numbers of the last push and of the last direct one, and the time of that.
+	lastNumber, directNumber uint64
+	directPushAt             time.Duration
 }
 
 // publishedShard has the subscriptions of a shard under one leadership.
@@ -56,7 +55,6 @@ type publishedShard struct {
 	counters     targetTable[*stream]
 	resolvedTime uint64
 	isClosing    bool
-	timesPush    uint64 // as in stream
 }
 
 // Publisher pushes the writes of the shards that a server leads to subscribed session servers.
@@ -68,12 +66,10 @@ type Publisher struct {
 	shards  []*publishedShard // nil without subscriptions
 	streams []*stream
 	// period numbers the pushInterval of cluster time in which times were last closed.
-	period       uint64
-	proposedTime uint64 // the microsecond that was closed then
+	period uint64
 	// Those times are pushed once closingCount shards have closed them, or at pushDeadline, which is 0 afterwards.
 	closingCount int
 	pushDeadline time.Duration
-	pushCount    uint64 // of the calls of pushResolvedTimes
 	// answerCost is what the answers since the last tick have cost; see maxAnswerCost.
 	answerCost int
 	// nextAnswerShard is where the next tick continues to answer.
@@ -107,8 +103,6 @@ func (p *Publisher) HandleBatch(from uint32, batch *wire.PeerBatch) {
 		switch isKnown := s != nil && s.id == subscription.Stream; {
 		case subscription.ClosesStream && isKnown:
 			p.removeStream(s)
-		case isKnown && subscription.AwaitedTime != 0:
-			p.handleAwaitedTime(s, subscription.AwaitedTime)
 		case isKnown:
 			p.applySubscription(s, subscription)
 		case !subscription.ClosesStream:
@@ -149,7 +143,6 @@ func (p *Publisher) applySubscription(s *stream, subscription *wire.WatchSubscri
 			p.addLocationQuestions(s, subscription, targets)
 		}
 		s.isUrgent = true
-		p.awaitCurrentTime(s)
 	}
 }
 
@@ -226,7 +219,6 @@ func (p *Publisher) PublishChange(number uint32, change *wire.WatchChange) {
 	if shard := p.shards[number]; shard != nil {
 		shard.getTable(change.Item.Counter != "").visitMatches(change.Item.Key, func(s *stream) {
 			if s.lastMatch != change {
-				s.awaited.add(change.Time)
 				p.appendChange(s, change)
 			}
 		})
@@ -272,10 +264,16 @@ func (p *Publisher) sendPush(server uint32, push *wire.WatchPush) {
 }
 
 func (p *Publisher) flushStream(s *stream) {
+	p.sendPush(s.server, s.takePush())
+	s.directNumber, s.directPushAt = s.lastNumber, p.process.Now
+}
+
+func (s *stream) takePush() *wire.WatchPush {
 	push := s.openPush()
-	push.Sequence = s.sequence
-	p.sendPush(s.server, push)
+	s.lastNumber++
+	push.Sequence, push.Number = s.sequence, s.lastNumber
 	s.push, s.pushBytes, s.isUrgent, s.lastMatch = nil, 0, false, nil
+	return push
 }
 
 // Tick answers questions, and pushes what is due.

@@ -137,6 +137,5 @@ func (p *Publisher) answerQuestion(number uint32, shard *publishedShard, q *ques
 	}
 	p.links.RecordSent(&q.stream.answers, answerBytes)
 	q.isDone, q.stream.isUrgent = true, true
-	p.awaitCurrentTime(q.stream)
 	p.appendChange(q.stream, answer)
 }

@@ -60,9 +60,6 @@ type timedChange struct {
 func (s *source) appendChange(h *Hub, c *change, time uint64) {
 	s.backlog = append(s.backlog, timedChange{c, time})
 	s.query.addBacklogBytes(c.size)
-	if recordChange(&s.query.awaitedTime, time) {
-		s.query.awaitTime(h, time)
-	}
 	s.query.handleGrowth(h)
 }
 

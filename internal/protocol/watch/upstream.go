@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// A leader whose push is overdue by pushPingTimeout is left to the failure detector, which
+	// A leader that has pushed nothing for pushPingTimeout is left to the failure detector, which
 	// pings it. The stream ends after pushTimeout even if the link works.
 	pushPingTimeout = 3 * pushInterval
 	pushTimeout     = 3 * time.Second
@@ -18,21 +18,13 @@ const (
 
 // upstream is the session server's end of a stream.
 type upstream struct {
-	id                   uint64
-	server               uint32
-	shardCount           int
-	acknowledgedSequence uint64
-	heardAt              time.Duration
-	isOpened, isClosed   bool
-
-	// The leader pushes resolved times until they have passed awaitedTime. Every period from busySince to that has been awaited.
-	awaitedTime, busySince uint64
-	requestedAt            time.Duration // of the last request for a time
-}
-
-// isPushOverdue reports whether the leader has missed a heartbeat, or the answer to a request.
-func (u *upstream) isPushOverdue(now time.Duration) bool {
-	return now-u.heardAt > heartbeatInterval+pushPingTimeout || u.requestedAt > u.heardAt && now-u.requestedAt > pushPingTimeout
+	id                       uint64
+	server                   uint32
+	shardCount               int
+	acknowledgedSequence     uint64
+	heardAt                  time.Duration
+	isOpened, isClosed       bool
+	lastNumber, directNumber uint64 // of the last push applied, and of the last direct one
 }
 
 // subscriber is a watcher of keys and prefixes, a listing, or a source of a live query. Its methods change no subscription.
@@ -233,7 +225,7 @@ func (h *Hub) tickUpstreams() {
 	for _, u := range slices.Backward(h.upstreams) { // closeUpstream moves only later elements
 		if u.shardCount == 0 || h.Process.Now-u.heardAt > pushTimeout {
 			h.closeUpstream(u)
-		} else if u.isPushOverdue(h.Process.Now) {
+		} else if h.Process.Now-u.heardAt > pushPingTimeout {
 			h.Links.ExpectReply(u.server)
 		}
 	}
@@ -257,16 +249,19 @@ func (h *Hub) HandleBatch(from uint32, batch *wire.PeerBatch) {
 		case push.ClosesStream:
 			h.closeUpstream(u)
 		default:
+			u.directNumber = push.Number
 			h.applyPush(u, push)
 		}
+	}
+	for _, relayed := range batch.RelayedWatchPushes {
+		h.handleRelayedPush(relayed)
 	}
 }
 
 func (h *Hub) applyPush(u *upstream, push *wire.WatchPush) {
-	u.heardAt, u.acknowledgedSequence = h.Process.Now, push.Sequence
+	u.heardAt, u.acknowledgedSequence, u.lastNumber = h.Process.Now, push.Sequence, push.Number
 	h.pushCount++
 	for _, pushed := range push.Changes {
-		u.awaitedTime = max(u.awaitedTime, pushed.Time) // as the leader does for each change
 		switch number := h.findShard(pushed.Item.Key); {
 		case h.shards[number].upstream != u:
 		case pushed.Page != nil:

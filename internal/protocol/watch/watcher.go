@@ -54,7 +54,6 @@ type watcher struct {
 	// low watermark is the highest commit time that the client may have seen. Its copies are a snapshot once
 	// it has all changes below a higher time.
 	lowWatermark uint64
-	awaitedTime  uint64 // the highest that its frontier has had to pass
 	// missedDirectories has, ascending, the directory shards of the keys that the client must load.
 	missedDirectories []uint32
 	// missedKeys are further keys that it must load.
@@ -119,9 +118,6 @@ func (w *watcher) takeChange(h *Hub, c *change) {
 	w.backlog, w.backlogBytes = append(w.backlog, c), w.backlogBytes+c.size
 	if w.backlogBytes > maxBacklogBytes || (w.isBlocked() && w.backlogBytes > maxBlockedBacklogBytes) {
 		h.dropBacklog(w)
-	}
-	if recordChange(&w.awaitedTime, c.Time) {
-		w.awaitTime(h, c.Time)
 	}
 	h.schedule(w)
 }
@@ -289,10 +285,7 @@ func (h *Hub) serveWatcher(w *watcher) (staysScheduled bool) {
 			h.startInterval(w)
 		}
 	}
-	if staysScheduled = frontier == 0 || len(w.backlog) > 0 || (w.isLoaded && !w.isConsistent); staysScheduled {
-		w.awaitTime(h, w.lowWatermark)
-	}
-	return staysScheduled
+	return frontier == 0 || len(w.backlog) > 0 || (w.isLoaded && !w.isConsistent)
 }
 
 // reportDelay tells a client that has waited long that its copies are no longer current.

@@ -204,6 +204,7 @@ var Bugs = []Bug{
 	{"live_query_passes_departure", "protocol/watch/key_source.go", "false, k.departureTime", "false, k.departureTime+1000000"},
 	{"live_query_starts_at_old_result", "protocol/watch/cursor.go", " && q.result.cut >= c.minCut", ""},
 	{"live_query_loses_regrouped_counters", "protocol/participant/watches.go", "write.Relocation.CloneVT().Counters", "nil"},
+	{"relayed_push_overtakes_changes", "protocol/watch/relay.go", " && relayed.DirectNumber == u.directNumber", ""},
 	{"watch_ignores_locks", "protocol/watch/watcher.go", "lock.Time < resolvedTime && p.covers(lock.Key)", "false"},
 	{"watch_gap_ignores_versions", "protocol/watch/moves.go", "changedKeys = []string{k.text}", "_ = k"},
 	{"watch_listing_ignores_deletions", "protocol/watch/listing.go", "if scanned[key] == absentVersion {", "if false {"},

@@ -24,10 +24,13 @@ var (
 
 const (
 	peakRate, peakViewRate, peakWatcherCount, peakDepotCount = 40_000, 6000, 30_000, 20_000
-	peakClientCount, peakShipmentsPerTruck                   = 64, 2
+	// departedShipmentCount of the objects on each board are in other depots.
+	departedShipmentCount                  = 6
+	peakClientCount, peakShipmentsPerTruck = 64, 2
 )
 
-// peakCluster has the regional workload with boards: each depot is a group, and each watcher follows one depot's trucks.
+// peakCluster has the regional workload with boards: each depot is a group, and each watcher follows one depot's trucks and
+// some shipments.
 type peakCluster struct {
 	*depotCluster
 	depotCount int64
@@ -103,6 +106,9 @@ func (c *peakCluster) watchDepot(_ *client, running *task, _ int) error {
 	keys := []string{c.drawDepot()}
 	for truck := range trucksPerDepot {
 		keys = append(keys, formatTruckKey(keys[0], truck))
+	}
+	for range departedShipmentCount {
+		keys = append(keys, c.drawDepot()+"/shipment/0/0")
 	}
 	depot, watching := keys[0], c.addClient(0)
 	c.watcherClients = append(c.watcherClients, watching)
@@ -196,8 +202,8 @@ func TestFramesPerCommitAtThePeak(t *testing.T) {
 	c.advance(hotTimeout / 10)
 	visibleP99 := findPercentile(c.visibleDelays, 99)
 	t.Logf("frames per commit: %s; visible after a p99 of %v", bench.FormatFrameCauses(perCommit), visibleP99)
-	if perCommit["batches_for_watches"] > 2 || perCommit["frames_sent"] > 19 || visibleP99 > 100*time.Millisecond {
-		t.Error("expected at most 2 frames for watches between servers, 19 frames in all, and a p99 of 100ms")
+	if perCommit["batches_for_watches"] > 3.5 || perCommit["frames_sent"] > 21 || visibleP99 > 100*time.Millisecond {
+		t.Error("expected at most 3.5 frames for watches between servers, 21 frames in all, and a p99 of 100ms")
 	}
 	c.expectCommits(reassignments, 100*time.Millisecond)
 	c.expectCommits(views, 100*time.Millisecond)

@@ -94,7 +94,7 @@ var rarePaths = []string{
 	"checkpoints_sent", "checkpoints_installed", "storage_reads", "replicas_repaired", "transfers_abandoned",
 	"lock_waits", "intent_waits", "sim_batches", "lock_grants", "lock_redirects", "lock_restarts", "expired_locks", "dependent_votes", "dependent_aborts", "commits_prepared_at_home", "overload_refusals", "commits_forwarded",
 	"view_copies", "view_refreshes", "view_refresh_failures", "view_locks", "view_leases",
-	"speculative_reads", "sim_overwritten_reads", "watch_frames", "watch_reloads", "live_query_skipped_cuts", "live_query_rewound_pages", "sim_watches_without_index",
+	"speculative_reads", "sim_overwritten_reads", "sim_relayed_watch_pushes", "watch_frames", "watch_reloads", "live_query_skipped_cuts", "live_query_rewound_pages", "sim_watches_without_index",
 	"index_entry_refusals", "catalog_refusals", "sim_index_audits", "sim_indexes_ready", "sim_indexes_failed", "sim_schemas_valid", "sim_schemas_invalid",
 	"feed_transactions", "expired_feed_leases", "copied_change_bytes", "sim_expired_cursors", "sim_expiries_for_age", "sim_expiries_for_size", "sim_batch_members_in_feed", "sim_overlapping_leases",
 	"background_requests", "spread_commits", "sim_direct_calls", "sim_detours",

@@ -52,7 +52,12 @@ func (s *simulation) recordClosing(number uint32, minMicroseconds uint64, predec
 
 // recordResolvedTimes takes each batch between servers.
 func (s *simulation) recordResolvedTimes(batch *wire.PeerBatch) {
-	for _, push := range batch.WatchPushes {
+	pushes := slices.Clone(batch.WatchPushes)
+	for _, relayed := range batch.RelayedWatchPushes {
+		pushes = append(pushes, relayed.Push)
+		s.counters["sim_relayed_watch_pushes"]++
+	}
+	for _, push := range pushes {
 		for i, number := range push.Shards {
 			s.recordClosing(number, push.ResolvedTimes[i], wire.AttemptID{})
 		}

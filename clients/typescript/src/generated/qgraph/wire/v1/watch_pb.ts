@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file qgraph/wire/v1/watch.proto.
  */
 export const file_qgraph_wire_v1_watch: GenFile = /*@__PURE__*/
-  fileDesc("ChpxZ3JhcGgvd2lyZS92MS93YXRjaC5wcm90bxIOcWdyYXBoLndpcmUudjEizwEKDFdhdGNoUmVxdWVzdBIKCgJpZBgBIAEoBhIMCgRrZXlzGAIgAygJEhAKCHByZWZpeGVzGAMgAygJEhMKC2ludGVydmFsX21zGAQgASgNEhAKCHBvc2l0aW9uGAUgASgEEhcKD2xvYWRlZF9wb3NpdGlvbhgGIAEoBBIoCgVxdWVyeRgHIAEoCzIZLnFncmFwaC53aXJlLnYxLkxpdmVRdWVyeRIpCgRoZWxkGAggASgLMhsucWdyYXBoLndpcmUudjEuSGVsZE9iamVjdHMiLQoLSGVsZE9iamVjdHMSDAoEa2V5cxgBIAMoCRIQCgh2ZXJzaW9ucxgCIAMoBiK9AQoJTGl2ZVF1ZXJ5Eg0KBXJvb3RzGAEgAygJEg4KBmxhYmVscxgCIAMoCRINCgVkZXB0aBgDIAEoDRINCgVsaW1pdBgEIAEoDRIQCghwcmVmaXhlcxgFIAMoCRIQCghjb3VudGVycxgGIAMoCRIkCgVyYW5nZRgHIAEoCzIVLnFncmFwaC53aXJlLnYxLlF1ZXJ5EikKCnJvb3RfcmFuZ2UYCCABKAsyFS5xZ3JhcGgud2lyZS52MS5RdWVyeSKrAgoKV2F0Y2hGcmFtZRIKCgJpZBgBIAEoBhIQCghwb3NpdGlvbhgCIAEoBBIjCgVpdGVtcxgDIAMoCzIULnFncmFwaC53aXJlLnYxLkl0ZW0SEgoKY29uc2lzdGVudBgEIAEoCBIVCg1yZWxvYWRfc2hhcmRzGAUgAygNEhMKC3JlbG9hZF9rZXlzGAkgAygJEhsKE2hpZ2hlc3RfY29tbWl0X3RpbWUYCCABKAQSKwoHbWVtYmVycxgGIAEoCzIaLnFncmFwaC53aXJlLnYxLk1lbWJlckVkaXQSKAoHZmFpbHVyZRgHIAEoCzIXLnFncmFwaC53aXJlLnYxLkZhaWx1cmUSJgoGdG90YWxzGAogASgLMhYucWdyYXBoLndpcmUudjEuVG90YWxzIjUKCk1lbWJlckVkaXQSJwoEcnVucxgBIAMoCzIZLnFncmFwaC53aXJlLnYxLk1lbWJlclJ1biJHCglNZW1iZXJSdW4SEgoKa2VwdF9zdGFydBgBIAEoDRISCgprZXB0X2NvdW50GAIgASgNEhIKCmFkZGVkX2tleXMYAyADKAkiswIKEVdhdGNoU3Vic2NyaXB0aW9uEg4KBnN0cmVhbRgBIAEoBhIUCgxvcGVuc19zdHJlYW0YAiABKAgSFQoNY2xvc2VzX3N0cmVhbRgDIAEoCBIQCghzZXF1ZW5jZRgEIAEoBBINCgVzaGFyZBgFIAEoDRIMCgRrZXlzGAYgAygJEhAKCHByZWZpeGVzGAcgAygJEg4KBnJlbW92ZRgIIAEoCBIWCg5hc2tzX2xvY2F0aW9ucxgJIAEoCBISCgptb3ZlZF9rZXlzGAogAygJEhAKCHBhZ2Vfa2V5GAsgASgJEhQKDGhhc19jb3VudGVycxgMIAEoCBIQCghwYWdlX2N1dBgNIAEoBBIUCgxwYWdlX3ZlcnNpb24YDiABKAQSFAoMYXdhaXRlZF90aW1lGA8gASgEItoBCglXYXRjaFB1c2gSDgoGc3RyZWFtGAEgASgGEiwKB2NoYW5nZXMYAiADKAsyGy5xZ3JhcGgud2lyZS52MS5XYXRjaENoYW5nZRIUCgxlbmRlZF9zaGFyZHMYAyADKA0SEAoIc2VxdWVuY2UYBCABKAQSDgoGc2hhcmRzGAUgAygNEhYKDnJlc29sdmVkX3RpbWVzGAYgAygEEigKBWxvY2tzGAcgAygLMhkucWdyYXBoLndpcmUudjEuV2F0Y2hMb2NrEhUKDWNsb3Nlc19zdHJlYW0YCCABKAgihgIKC1dhdGNoQ2hhbmdlEiIKBGl0ZW0YASABKAsyFC5xZ3JhcGgud2lyZS52MS5JdGVtEgwKBHRpbWUYAiABKAQSEwoLbGF0ZXN0X3RpbWUYAyABKAQSGQoRYW5zd2VyZWRfc2VxdWVuY2UYBCABKAQSFwoKbmV4dF9zaGFyZBgFIAEoDUgAiAEBEhkKEXJlcGxhY2VzX2NvdW50ZXJzGAYgASgIEikKCGNvdW50ZXJzGAggAygLMhcucWdyYXBoLndpcmUudjEuQ291bnRlchInCgRwYWdlGAcgASgLMhkucWdyYXBoLndpcmUudjEuV2F0Y2hQYWdlQg0KC19uZXh0X3NoYXJkImwKCVdhdGNoUGFnZRIUCgxoYXNfY291bnRlcnMYASABKAgSMgoNbGF0ZXJfY2hhbmdlcxgCIAMoCzIbLnFncmFwaC53aXJlLnYxLldhdGNoQ2hhbmdlEhUKDW9taXRzX2NvbnRlbnQYAyABKAgiNgoJV2F0Y2hMb2NrEgsKA2tleRgBIAEoCRIMCgR0aW1lGAIgASgEEg4KBmlzX2FkZBgDIAEoCEI2WjRnaXRodWIuY29tL2RhbG1vb3ItZnJlaWdodC9xZ3JhcGgvaW50ZXJuYWwvYmFzZS93aXJlYgZwcm90bzM", [file_qgraph_wire_v1_query, file_qgraph_wire_v1_transaction]);
+  fileDesc("ChpxZ3JhcGgvd2lyZS92MS93YXRjaC5wcm90bxIOcWdyYXBoLndpcmUudjEizwEKDFdhdGNoUmVxdWVzdBIKCgJpZBgBIAEoBhIMCgRrZXlzGAIgAygJEhAKCHByZWZpeGVzGAMgAygJEhMKC2ludGVydmFsX21zGAQgASgNEhAKCHBvc2l0aW9uGAUgASgEEhcKD2xvYWRlZF9wb3NpdGlvbhgGIAEoBBIoCgVxdWVyeRgHIAEoCzIZLnFncmFwaC53aXJlLnYxLkxpdmVRdWVyeRIpCgRoZWxkGAggASgLMhsucWdyYXBoLndpcmUudjEuSGVsZE9iamVjdHMiLQoLSGVsZE9iamVjdHMSDAoEa2V5cxgBIAMoCRIQCgh2ZXJzaW9ucxgCIAMoBiK9AQoJTGl2ZVF1ZXJ5Eg0KBXJvb3RzGAEgAygJEg4KBmxhYmVscxgCIAMoCRINCgVkZXB0aBgDIAEoDRINCgVsaW1pdBgEIAEoDRIQCghwcmVmaXhlcxgFIAMoCRIQCghjb3VudGVycxgGIAMoCRIkCgVyYW5nZRgHIAEoCzIVLnFncmFwaC53aXJlLnYxLlF1ZXJ5EikKCnJvb3RfcmFuZ2UYCCABKAsyFS5xZ3JhcGgud2lyZS52MS5RdWVyeSKrAgoKV2F0Y2hGcmFtZRIKCgJpZBgBIAEoBhIQCghwb3NpdGlvbhgCIAEoBBIjCgVpdGVtcxgDIAMoCzIULnFncmFwaC53aXJlLnYxLkl0ZW0SEgoKY29uc2lzdGVudBgEIAEoCBIVCg1yZWxvYWRfc2hhcmRzGAUgAygNEhMKC3JlbG9hZF9rZXlzGAkgAygJEhsKE2hpZ2hlc3RfY29tbWl0X3RpbWUYCCABKAQSKwoHbWVtYmVycxgGIAEoCzIaLnFncmFwaC53aXJlLnYxLk1lbWJlckVkaXQSKAoHZmFpbHVyZRgHIAEoCzIXLnFncmFwaC53aXJlLnYxLkZhaWx1cmUSJgoGdG90YWxzGAogASgLMhYucWdyYXBoLndpcmUudjEuVG90YWxzIjUKCk1lbWJlckVkaXQSJwoEcnVucxgBIAMoCzIZLnFncmFwaC53aXJlLnYxLk1lbWJlclJ1biJHCglNZW1iZXJSdW4SEgoKa2VwdF9zdGFydBgBIAEoDRISCgprZXB0X2NvdW50GAIgASgNEhIKCmFkZGVkX2tleXMYAyADKAkinQIKEVdhdGNoU3Vic2NyaXB0aW9uEg4KBnN0cmVhbRgBIAEoBhIUCgxvcGVuc19zdHJlYW0YAiABKAgSFQoNY2xvc2VzX3N0cmVhbRgDIAEoCBIQCghzZXF1ZW5jZRgEIAEoBBINCgVzaGFyZBgFIAEoDRIMCgRrZXlzGAYgAygJEhAKCHByZWZpeGVzGAcgAygJEg4KBnJlbW92ZRgIIAEoCBIWCg5hc2tzX2xvY2F0aW9ucxgJIAEoCBISCgptb3ZlZF9rZXlzGAogAygJEhAKCHBhZ2Vfa2V5GAsgASgJEhQKDGhhc19jb3VudGVycxgMIAEoCBIQCghwYWdlX2N1dBgNIAEoBBIUCgxwYWdlX3ZlcnNpb24YDiABKAQi6gEKCVdhdGNoUHVzaBIOCgZzdHJlYW0YASABKAYSLAoHY2hhbmdlcxgCIAMoCzIbLnFncmFwaC53aXJlLnYxLldhdGNoQ2hhbmdlEhQKDGVuZGVkX3NoYXJkcxgDIAMoDRIQCghzZXF1ZW5jZRgEIAEoBBIOCgZzaGFyZHMYBSADKA0SFgoOcmVzb2x2ZWRfdGltZXMYBiADKAQSKAoFbG9ja3MYByADKAsyGS5xZ3JhcGgud2lyZS52MS5XYXRjaExvY2sSFQoNY2xvc2VzX3N0cmVhbRgIIAEoCBIOCgZudW1iZXIYCSABKAQicgoQUmVsYXllZFdhdGNoUHVzaBIOCgZzb3VyY2UYASABKA0SDgoGdGFyZ2V0GAIgASgNEhUKDWRpcmVjdF9udW1iZXIYAyABKAQSJwoEcHVzaBgEIAEoCzIZLnFncmFwaC53aXJlLnYxLldhdGNoUHVzaCKGAgoLV2F0Y2hDaGFuZ2USIgoEaXRlbRgBIAEoCzIULnFncmFwaC53aXJlLnYxLkl0ZW0SDAoEdGltZRgCIAEoBBITCgtsYXRlc3RfdGltZRgDIAEoBBIZChFhbnN3ZXJlZF9zZXF1ZW5jZRgEIAEoBBIXCgpuZXh0X3NoYXJkGAUgASgNSACIAQESGQoRcmVwbGFjZXNfY291bnRlcnMYBiABKAgSKQoIY291bnRlcnMYCCADKAsyFy5xZ3JhcGgud2lyZS52MS5Db3VudGVyEicKBHBhZ2UYByABKAsyGS5xZ3JhcGgud2lyZS52MS5XYXRjaFBhZ2VCDQoLX25leHRfc2hhcmQibAoJV2F0Y2hQYWdlEhQKDGhhc19jb3VudGVycxgBIAEoCBIyCg1sYXRlcl9jaGFuZ2VzGAIgAygLMhsucWdyYXBoLndpcmUudjEuV2F0Y2hDaGFuZ2USFQoNb21pdHNfY29udGVudBgDIAEoCCI2CglXYXRjaExvY2sSCwoDa2V5GAEgASgJEgwKBHRpbWUYAiABKAQSDgoGaXNfYWRkGAMgASgIQjZaNGdpdGh1Yi5jb20vZGFsbW9vci1mcmVpZ2h0L3FncmFwaC9pbnRlcm5hbC9iYXNlL3dpcmViBnByb3RvMw", [file_qgraph_wire_v1_query, file_qgraph_wire_v1_transaction]);
 
 /**
  * WatchRequest opens a watch if it has keys, prefixes or a query. Otherwise it reports the progress of an
@@ -400,13 +400,6 @@ export type WatchSubscription = Message<"qgraph.wire.v1.WatchSubscription"> & {
    * @generated from field: uint64 page_version = 14;
    */
   pageVersion: bigint;
-
-  /**
-   * If set, the message only asks for resolved times until they have passed this microsecond. Before cluster version 3, every stream gets all.
-   *
-   * @generated from field: uint64 awaited_time = 15;
-   */
-  awaitedTime: bigint;
 };
 
 /**
@@ -468,6 +461,13 @@ export type WatchPush = Message<"qgraph.wire.v1.WatchPush"> & {
    * @generated from field: bool closes_stream = 8;
    */
   closesStream: boolean;
+
+  /**
+   * counts the stream's pushes; 0 from a server before version 3
+   *
+   * @generated from field: uint64 number = 9;
+   */
+  number: bigint;
 };
 
 /**
@@ -476,6 +476,42 @@ export type WatchPush = Message<"qgraph.wire.v1.WatchPush"> & {
  */
 export const WatchPushSchema: GenMessage<WatchPush> = /*@__PURE__*/
   messageDesc(file_qgraph_wire_v1_watch, 7);
+
+/**
+ * RelayedWatchPush is a push without changes, on its way through a third server. It needs cluster version 3.
+ *
+ * @generated from message qgraph.wire.v1.RelayedWatchPush
+ */
+export type RelayedWatchPush = Message<"qgraph.wire.v1.RelayedWatchPush"> & {
+  /**
+   * @generated from field: uint32 source = 1;
+   */
+  source: number;
+
+  /**
+   * @generated from field: uint32 target = 2;
+   */
+  target: number;
+
+  /**
+   * of the last push that was not relayed
+   *
+   * @generated from field: uint64 direct_number = 3;
+   */
+  directNumber: bigint;
+
+  /**
+   * @generated from field: qgraph.wire.v1.WatchPush push = 4;
+   */
+  push?: WatchPush | undefined;
+};
+
+/**
+ * Describes the message qgraph.wire.v1.RelayedWatchPush.
+ * Use `create(RelayedWatchPushSchema)` to create a new message.
+ */
+export const RelayedWatchPushSchema: GenMessage<RelayedWatchPush> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_watch, 8);
 
 /**
  * @generated from message qgraph.wire.v1.WatchChange
@@ -541,7 +577,7 @@ export type WatchChange = Message<"qgraph.wire.v1.WatchChange"> & {
  * Use `create(WatchChangeSchema)` to create a new message.
  */
 export const WatchChangeSchema: GenMessage<WatchChange> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_watch, 8);
+  messageDesc(file_qgraph_wire_v1_watch, 9);
 
 /**
  * WatchPage marks a key's state at its position among the stream's changes. WatchChange.latest_time is at least
@@ -575,7 +611,7 @@ export type WatchPage = Message<"qgraph.wire.v1.WatchPage"> & {
  * Use `create(WatchPageSchema)` to create a new message.
  */
 export const WatchPageSchema: GenMessage<WatchPage> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_watch, 9);
+  messageDesc(file_qgraph_wire_v1_watch, 10);
 
 /**
  * WatchLock is an undecided write, whose commit time will be at least time.
@@ -606,5 +642,5 @@ export type WatchLock = Message<"qgraph.wire.v1.WatchLock"> & {
  * Use `create(WatchLockSchema)` to create a new message.
  */
 export const WatchLockSchema: GenMessage<WatchLock> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_watch, 10);
+  messageDesc(file_qgraph_wire_v1_watch, 11);
 
