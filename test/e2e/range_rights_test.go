@@ -87,6 +87,8 @@ func TestRangeRights(t *testing.T) {
 	t.Run("queries", c.testQueries)
 	t.Run("reads", c.testReads)
 	t.Run("watches", c.testWatches)
+	t.Run("totals_and_roots", c.testTotalsAndRoots)
+	t.Run("arrays_and_partitions", c.testArraysAndPartitions)
 	t.Run("raw_requests", c.testRawRequests)
 	t.Run("claims", c.testClaims)
 	t.Run("transfers", c.testTransfers)
@@ -110,12 +112,7 @@ func (c *depotCluster) testQueries(t *testing.T) {
 			_, err := tx.Count(query)
 			return err
 		}), fmt.Sprint("the count of ", query))
-		watcher, err := c.dispatcher.Watch(newStepContext(t), qgraph.WatchOptions{Query: &query})
-		if err == nil {
-			_, err = watcher.Next(newStepContext(t))
-			watcher.Close()
-		}
-		if query.Cursor == "" {
+		if _, _, err := readFirstFrame(t, c.dispatcher, qgraph.WatchOptions{Query: &query}); query.Cursor == "" {
 			expectDenial(t, err, fmt.Sprint("the watch of ", query))
 		}
 	}
@@ -181,11 +178,65 @@ func (c *depotCluster) testWatches(t *testing.T) {
 	waitForMembers(t, list, "shipment/1", "shipment/2")
 	waitForMembers(t, graph, "shipment/1", "truck/1")
 
-	watcher, err := c.dispatcher.Watch(newStepContext(t), qgraph.WatchOptions{Keys: []string{"shipment/1"}})
-	if err == nil {
-		_, err = watcher.Next(newStepContext(t))
-	}
+	_, _, err = readFirstFrame(t, c.dispatcher, qgraph.WatchOptions{Keys: []string{"shipment/1"}})
 	expectDenial(t, err, "the plain watch")
+}
+
+// readFirstFrame returns the error of a watch that the server refuses.
+func readFirstFrame(t *testing.T, client *qgraph.Client, options qgraph.WatchOptions) (*qgraph.Watcher, qgraph.Frame, error) {
+	watcher, err := client.Watch(newStepContext(t), options)
+	if err != nil {
+		return nil, qgraph.Frame{}, err
+	}
+	t.Cleanup(func() { watcher.Close() })
+	frame, err := watcher.Next(newStepContext(t))
+	return watcher, frame, err
+}
+
+func (c *depotCluster) testTotalsAndRoots(t *testing.T) {
+	for _, query := range []qgraph.Query{leedsQuery, {Index: "board"}, {Index: "board", Equal: []any{"york"}}} {
+		var totals qgraph.Totals
+		sumErr := c.dispatcher.View(newStepContext(t), func(tx *qgraph.Tx) (err error) {
+			totals, err = tx.Sum(query, "weight")
+			return err
+		})
+		_, frame, totalsErr := readFirstFrame(t, c.dispatcher, qgraph.WatchOptions{Query: &query, Sum: "weight"})
+		graph, _, rootsErr := readFirstFrame(t, c.dispatcher, qgraph.WatchOptions{Query: &query, Traversal: &qgraph.Traversal{Depth: 1}})
+		if !slices.Equal(query.Equal, leedsQuery.Equal) {
+			for _, err := range []error{sumErr, totalsErr, rootsErr} {
+				expectDenial(t, err, fmt.Sprint("a sum or a watch of ", query))
+			}
+			continue
+		}
+		if requireNoError(t, errors.Join(sumErr, totalsErr, rootsErr)); totals.Count != 2 || *frame.Totals != totals {
+			t.Errorf("the totals are %v, and %v in the watch, expected those of two shipments", totals, *frame.Totals)
+		}
+		c.putShipment(t, "truck/1", "york")
+		waitForMembers(t, graph, "shipment/1", "shipment/2")
+		c.putShipment(t, "truck/1", "leeds")
+		waitForMembers(t, graph, "shipment/1", "shipment/2", "truck/1")
+	}
+}
+
+func (c *depotCluster) testArraysAndPartitions(t *testing.T) {
+	const field = "depots[]:nocase"
+	for _, declared := range []qgraph.Index{{Name: "routes", Fields: []string{field}}, {Name: "origins", Fields: []string{"origin", field}, PartitionBy: "origin"}} {
+		declared.Prefix = "route/"
+		requireNoError(t, c.admin.CreateIndex(newStepContext(t), declared))
+	}
+	putObject(t, c.admin, "route/1", `{"origin": "hull", "depots": ["Bath", "LEEDS"]}`)
+	putObject(t, c.admin, "route/2", `{"origin": "hull", "depots": ["Bath", "york"]}`)
+	client := connect(t, c.newClientConfig(2, c.issueToken(t, "--read-range", "route/: "+field+` = "leeds"`)))
+	for _, query := range []qgraph.Query{{Index: "routes", Equal: []any{"Leeds"}}, {Index: "origins", Equal: []any{"hull", "leeds"}}} {
+		page, err := queryPage(t, client, query)
+		if requireNoError(t, err); len(page.Objects) != 1 || page.Keys[0] != "route/1" {
+			t.Errorf("%v returns %v, expected route/1", query, page)
+		}
+	}
+	for _, query := range []qgraph.Query{{Index: "routes", Equal: []any{"bath"}}, {Index: "origins", Equal: []any{"hull"}}, {Index: "origins", Equal: []any{"leeds"}}} {
+		_, err := queryPage(t, client, query)
+		expectDenial(t, err, fmt.Sprint("the query ", query))
+	}
 }
 
 // testRawRequests checks that no request tells the right version of a hidden object from a wrong one, or from its deletion.

@@ -26,10 +26,12 @@ import (
 const forbiddenValue = "forbidden value"
 
 var (
-	restrictedPrincipal = &auth.Principal{Rights: auth.Rights{Write: []string{"a/"}}}
+	restrictedPrincipal = &auth.Principal{Rights: auth.Rights{
+		Write: []string{"a/"}, Ranges: []auth.Range{{Prefix: "c/", Where: map[string][]string{"depot": {`"leeds"`}}}},
+	}}
 
 	permittedKeys = []string{"a/1", "a/2", "a/3", "a/4", "a/{t}/1", "a/{t}/2", "a/{t}/3", "a/{u}/1"}
-	forbiddenKeys = []string{"b/1", "b/{t}/1"}
+	forbiddenKeys = []string{"b/1", "b/{t}/1", "c/outside", "c/{t}/outside"}
 	randomLabels  = []string{"", "x", "y"}
 
 	// omittedOperations do not reach the node, or need the admin right.
@@ -234,7 +236,9 @@ func (s *simulation) connectRestrictedClient() *client {
 		s.runFor(time.Millisecond)
 	}
 	p, id := c.findSessionServerConnection().process, c.findSessionServerConnection().id
-	identity := frontend.Identity{CanRead: restrictedPrincipal.CanRead, ReadablePrefixes: restrictedPrincipal.Write}
+	identity := frontend.Identity{
+		CanRead: restrictedPrincipal.CanRead, ReadablePrefixes: restrictedPrincipal.Write, Ranges: restrictedPrincipal.CompileRanges(), RightsName: "restricted",
+	}
 	p.handleInput(clientSource, func() { p.node.OpenSession(id, identity) })
 	return c
 }
