@@ -3,7 +3,7 @@
 from .client import CallResult, Client
 from .consumer import Change, CommittedTransaction
 from .errors import PendingError, QGraphError
-from .objects import Object, Page, Ref
+from .objects import Object, Page, Ref, Totals
 from .transaction import Transaction
 from .watch import Frame
 
@@ -18,5 +18,6 @@ __all__ = [
     "PendingError",
     "QGraphError",
     "Ref",
+    "Totals",
     "Transaction",
 ]

@@ -56,23 +56,26 @@ class Client:
         """Close the idle connections."""
         self._transport.close()
 
-    def update(self, function: Callable[[Transaction], Result]) -> Result:
+    def update(self, function: Callable[[Transaction], Result], *, annotation: str = "") -> Result:
         """Run function as a transaction, and return its result once that has committed. It is rerun after a conflict.
 
+        The change feed shows annotation with the transaction.
         Raise PendingError if the outcome is unknown. After any other Exception, nothing was committed.
         """
-        return self._run_transaction(function, is_read_only=False)
+        return self._run_transaction(function, annotation, is_read_only=False)
 
     def view(self, function: Callable[[Transaction], Result]) -> Result:
         """Run function as a read-only transaction."""
-        return self._run_transaction(function, is_read_only=True)
+        return self._run_transaction(function, "", is_read_only=True)
 
-    def call(self, name: str, key: str, argument: str | bytes = b"", *, idempotency_key: str | None = None) -> CallResult:
+    def call(
+        self, name: str, key: str, argument: str | bytes = b"", *, idempotency_key: str | None = None, annotation: str = ""
+    ) -> CallResult:
         """Run a deployed function at the leader of key. Errors are as in update.
 
         Of all calls with one idempotency_key, at most one commits, and the others return its result.
         """
-        request = {"name": name, "key": key, **encode_content("argument", argument)}
+        request = {"name": name, "key": key, "annotation": annotation, **encode_content("argument", argument)}
         response = self._commit_once("call", request, self._get_deadline(), idempotency_key)
         return CallResult(decode_content("result", response), idempotency_key is not None and response["duplicate"])
 
@@ -89,13 +92,19 @@ class Client:
         return generate_frames(self._transport, fields, self._timeout_seconds)
 
     def consume(
-        self, name: str, handle_batch: Callable[[list[CommittedTransaction]], object], *, stop: threading.Event | None = None
+        self,
+        name: str,
+        handle_batch: Callable[[list[CommittedTransaction]], object],
+        *,
+        partition: int | None = None,
+        stop: threading.Event | None = None,
     ) -> None:
         """Pass a consumer's transactions to handle_batch, at least once each, until stop is set. It outlasts outages.
 
         A batch is acknowledged when handle_batch returns. An exception releases the batch, and is raised.
+        A consumer with several partitions needs a worker for each.
         """
-        run_worker(self._transport, {"consumer": name}, handle_batch, stop or threading.Event())
+        run_worker(self._transport, {"consumer": name, "partition": partition}, handle_batch, stop or threading.Event())
 
     def send_request(self, path: str, request: Message) -> Message:
         """Post request to /v1/path until a server answers, and return the response. It must be safe to repeat."""
@@ -106,7 +115,7 @@ class Client:
     def _get_deadline(self) -> float:
         return time.monotonic() + self._timeout_seconds
 
-    def _run_transaction(self, function: Callable[[Transaction], Result], is_read_only: bool) -> Result:
+    def _run_transaction(self, function: Callable[[Transaction], Result], annotation: str, is_read_only: bool) -> Result:
         deadline = self._get_deadline()
         backoff = Backoff(deadline)
         while True:
@@ -115,18 +124,18 @@ class Client:
                 result = function(transaction)
             except Exception:
                 # The reads of a run can be from different states, so an exception counts only if they were consistent.
-                if not (conflict := self._find_conflict(transaction._finish(discards_writes=True), deadline)):
+                if not (conflict := self._find_conflict(transaction._finish(discards_writes=True), "", deadline)):
                     raise
             else:
-                if not (conflict := self._find_conflict(transaction._finish(discards_writes=False), deadline)):
+                if not (conflict := self._find_conflict(transaction._finish(discards_writes=False), annotation, deadline)):
                     return result
             backoff.wait_or_raise(conflict)
 
-    def _find_conflict(self, request: Message | None, deadline: float) -> QGraphError | None:
+    def _find_conflict(self, request: Message | None, annotation: str, deadline: float) -> QGraphError | None:
         """Commit request, if any. Return the error if one of its conditions has failed."""
         try:
             if request and request["operations"]:
-                self._commit_once("commit", request, deadline, None)
+                self._commit_once("commit", {**request, "annotation": annotation}, deadline, None)
             elif request:
                 self._transport.send_until_answered("commit", request, deadline)
         except QGraphError as error:

@@ -16,12 +16,16 @@ _RECEIVE_WAIT_SECONDS = 1  # bounds the time until a worker notices its stop eve
 
 @dataclass(frozen=True, slots=True)
 class Change:
-    """What a transaction has done to one object. object is None unless the value and references were written."""
+    """What a transaction has done to one object.
+
+    object is None unless the value and references were written, and previous unless the feed retains previous values.
+    """
 
     key: str
     is_deleted: bool
     object: Object | None
     adds: dict[str, int]
+    previous: Object | None
 
 
 @dataclass(frozen=True, slots=True)
@@ -31,6 +35,7 @@ class CommittedTransaction:
     cursor: str
     time: str
     principal: str
+    annotation: str
     changes: list[Change]
 
 
@@ -83,7 +88,8 @@ def _decode_transaction(message: Message) -> CommittedTransaction:
             is_deleted=each["deleted"],
             object=decode_object(each["object"]) if each.get("object") else None,
             adds={name: int(delta) for name, delta in each["adds"].items()},
+            previous=decode_object(each["previous"]) if each.get("previous") else None,
         )
         for each in message["changes"]
     ]
-    return CommittedTransaction(message["cursor"], message["time"], message["principal"], changes)
+    return CommittedTransaction(message["cursor"], message["time"], message["principal"], message["annotation"], changes)

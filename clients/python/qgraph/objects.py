@@ -3,6 +3,7 @@
 import base64
 import json
 from dataclasses import dataclass
+from decimal import Decimal
 from typing import Any, NamedTuple
 
 from .errors import QGraphError
@@ -39,6 +40,19 @@ class Page:
     keys: list[str]
     objects: list[Object]
     cursor: str
+
+
+@dataclass(frozen=True, slots=True)
+class Totals:
+    """The number of a query's results, that of those whose summed field is a number, and their exact sum."""
+
+    count: int
+    number_count: int
+    sum: Decimal
+
+
+def decode_totals(message: Message) -> Totals:
+    return Totals(int(message["count"]), int(message["numberCount"]), Decimal(message["sum"] or 0))
 
 
 def require_existence(candidate: Object) -> Object:

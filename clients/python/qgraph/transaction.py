@@ -4,7 +4,7 @@ from collections.abc import Iterable, Sequence
 from typing import Any
 
 from .errors import QGraphError
-from .objects import Message, Object, Page, Ref, decode_object, encode_content, encode_json, require_existence
+from .objects import Message, Object, Page, Ref, Totals, decode_object, decode_totals, encode_content, encode_json, require_existence
 from .transport import Transport
 
 
@@ -51,6 +51,12 @@ class Transaction:
         count = self._send_read("count", fields)["count"]
         self._conditions.append({"query": {"request": fields, "count": count}})
         return int(count)
+
+    def sum(self, field: str, **fields: Any) -> Totals:
+        """Return the totals of one field of the index that a query reads."""
+        totals = self._send_read("sum", {"query": fields, "field": field})
+        self._conditions.append({"query": {"request": fields, "sum": {"field": field, "totals": totals}}})
+        return decode_totals(totals)
 
     def traverse(self, keys: Iterable[str], labels: Iterable[str] = (), depth: int = 1) -> list[Object]:
         """Return the objects of keys and those that they refer to, breadth first. No labels means all."""

@@ -6,7 +6,7 @@ from collections.abc import Generator, Iterator
 from dataclasses import dataclass
 
 from .errors import QGraphError, parse_error
-from .objects import Message, Object, decode_object
+from .objects import Message, Object, Totals, decode_object, decode_totals
 from .transport import CONNECTION_ERRORS, Backoff, Transport
 
 _SILENCE_SECONDS = 25  # servers send a heartbeat every 10 s
@@ -17,7 +17,7 @@ class Frame:
     """The changes of whole transactions.
 
     If is_initial, it has every watched object, and replaces all earlier frames. That recurs after a failover.
-    members lists a live query's keys if they have changed, and removed those that have left.
+    members lists a live query's keys if they have changed, and removed those that have left. totals is set for a count or a sum.
     """
 
     is_initial: bool
@@ -25,6 +25,7 @@ class Frame:
     counters: dict[tuple[str, str], int]
     members: list[str] | None
     removed: list[str]
+    totals: Totals | None
 
 
 def generate_frames(transport: Transport, request: Message, timeout_seconds: float) -> Generator[Frame, None, None]:
@@ -66,4 +67,5 @@ def _decode_frame(message: Message) -> Frame:
         counters={(each["key"], each["counter"]): int(each["value"]) for each in message["counters"]},
         members=message["members"] if message["membersChanged"] else None,
         removed=message["removed"],
+        totals=decode_totals(message["totals"]) if message.get("totals") else None,
     )

@@ -10,6 +10,7 @@ import re
 import threading
 import unittest
 from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
 from urllib.parse import urlsplit
 
 import qgraph
@@ -116,6 +117,35 @@ class ClientTest(unittest.TestCase):
         self.expect_error("aborted", lambda: self.client.update(lambda tx: tx.patch(second, [{"op": "remove", "path": "/x"}])))
         self.client.update(lambda tx: tx.delete(first))
         self.expect_error("not_found", lambda: self.get_json(first))
+
+    def test_sum_is_exact_validated_and_watchable(self):
+        self.client.send_request("createindex", {"name": "weights", "prefix": self.key, "fields": ["kg"]})
+        self.put_json(self.key + "/1", {"kg": 0.1})
+        totals = []
+
+        def store_sum(tx):
+            totals.append(tx.sum("kg", index="weights"))
+            if len(totals) == 1:
+                self.put_json(self.key + "/2", {"kg": 0.2})
+            tx.put("total weight", str(totals[-1].sum))
+
+        self.client.update(store_sum)
+        self.assertEqual(totals, [qgraph.Totals(1, 1, Decimal("0.1")), qgraph.Totals(2, 2, Decimal("0.3"))])
+        with contextlib.closing(self.client.watch(query={"index": "weights"}, sum="kg")) as frames:
+            self.assertEqual(next(frames).totals, totals[-1])
+
+    def test_partitioned_consumer_gets_annotations(self):
+        self.client.send_request("consumers/create", {"name": "partitioned", "prefixes": [self.key], "partitions": 2})
+        keys = {f"{self.key}/{index}" for index in range(40)}
+        self.client.update(lambda tx: [tx.put(key, "") for key in keys], annotation="carol")
+        received = []
+        for partition in range(2):
+            stop = threading.Event()
+            self.client.consume(
+                "partitioned", lambda batch, stop=stop: (received.extend(batch), stop.set()), partition=partition, stop=stop
+            )
+        self.assertEqual([each.annotation for each in received], ["carol", "carol"])
+        self.assertEqual({change.key for each in received for change in each.changes}, keys)
 
     def test_misuse_commits_nothing(self):
         def read_after_write(tx):
