@@ -1,6 +1,7 @@
 #!/bin/bash
 # Times per-depot lists on five local servers, from the root of the repository, after `npm run build` in clients/typescript.
 # Usage: bench/depotlists/run.sh SHIPMENTS_PER_DEPOT. DEPOTS, LISTS, RATE, DURATION, MEMORY and PORT override the defaults.
+# PARTITIONS=16 builds the index without --partition-by. STEPS selects steps, and gives their order.
 set -euo pipefail
 depots=${DEPOTS:-20000} port=${PORT:-7400} directory=$(mktemp -d)
 trap 'kill $(jobs -p); wait; rm -r "$directory"' EXIT
@@ -19,15 +20,30 @@ time_step() {
 }
 import_input() { depotlists input | qgraph import --group-field depot; }
 create_index() { qgraph index create "$@" --prefix shipment/; }
-shipments=$1
+read_metrics() { curl -s $(seq -f 'http://127.0.0.1:%g/metrics' $((port + 1)) 2 $((port + 9))); }
+count_costs() {
+  read_metrics >"$directory/metrics"
+  "$@"
+  read_metrics | awk '{ growth[$1] += FILENAME == "-" ? $2 : -$2 } END {
+    printf "shards per commit: %.2f; server CPU: %.1f s\n",
+      growth["qgraph_votes_applied_total"] / 5 / growth["qgraph_client_commits_total"], growth["process_cpu_seconds_total"] }' "$directory/metrics" -
+}
+shipments=$1 partitioning=${PARTITIONS:+--partitions=$PARTITIONS}
 
 "$directory/qgraph" dev --servers 5 --base-port "$port" --server-memory "${MEMORY:-4GiB}" --data-dir "$directory/data" >"$directory/dev.log" &
 until grep -q '^ready' "$directory/dev.log"; do kill -0 $!; sleep 0.2; done
-(cd bench && time_step deploy qgraph function deploy ./depotlists/functions)
-time_step import import_input
-time_step "build of board" create_index board --field depot --field due --field weight --partition-by depot
-time_step "build of words" create_index words --field 'words[]:nocase'
-depotlists calls
-(cd clients/typescript && npx tsx bench/depot_lists.ts "$url" "$depots")
-depotlists -lists 0 lists
-depotlists -lists "${LISTS:-30000}" lists
+for step in ${STEPS:-import board words calls commits lists}; do
+  case $step in
+    import) time_step import import_input ;;
+    board) time_step "build of board" create_index board --field depot --field due --field weight "${partitioning:---partition-by=depot}" ;;
+    words) time_step "build of words" create_index words --field 'words[]:nocase' ;;
+    calls)
+      (cd bench && time_step deploy qgraph function deploy ./depotlists/functions)
+      depotlists calls
+      (cd clients/typescript && npx tsx bench/depot_lists.ts "$url" "$depots")
+      ;;
+    commits) count_costs depotlists -lists 0 lists ;;
+    lists) count_costs depotlists -lists "${LISTS:-30000}" lists ;;
+    *) echo "unknown step $step" >&2 && exit 2 ;;
+  esac
+done

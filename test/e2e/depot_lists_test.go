@@ -153,6 +153,39 @@ func TestDepotLists(t *testing.T) {
 		})
 	})
 
+	t.Run("a live count with a limit reads on when its entries leave", func(t *testing.T) {
+		watcher := watch(t, qgraph.WatchOptions{Query: &qgraph.Query{Index: "board", Equal: []any{"york"}, Limit: 2}, Count: true})
+		waitForFrame(t, watcher, func(frame qgraph.Frame) bool { return frame.Totals.Count == 2 })
+		update(func(tx *qgraph.Tx) (err error) {
+			for number := 5; number < 5004; number++ {
+				err = errors.Join(err, tx.Delete(fmt.Sprint("shipment/", number)))
+			}
+			return err
+		})
+		if frame := waitForFrame(t, watcher, func(qgraph.Frame) bool { return true }); frame.Totals.Count != 1 {
+			t.Errorf("the count is %d, expected 1 for the heaviest shipment", frame.Totals.Count)
+		}
+	})
+
+	t.Run("a live count ends past its limit", func(t *testing.T) {
+		putTags := func(count int) {
+			tags := make([]int, count)
+			for i := range tags {
+				tags[i] = i
+			}
+			update(func(tx *qgraph.Tx) error { return qgraph.PutJSON(tx, "shipment/large", map[string]any{"tags": tags}) })
+		}
+		putTags(100_000)
+		watcher := watch(t, qgraph.WatchOptions{Query: &qgraph.Query{Index: "tags", Start: 0}, Sum: "tags[]:nocase"})
+		if frame := waitForFrame(t, watcher, func(qgraph.Frame) bool { return true }); frame.Totals.Sum != "4999950000" {
+			t.Errorf("the totals are %v, expected the sum 4999950000", *frame.Totals)
+		}
+		putTags(100_001)
+		if _, err := watcher.Next(newStepContext(t)); !errors.Is(err, qgraph.ErrTooLarge) {
+			t.Errorf("the watch ends with %v, expected ErrTooLarge", err)
+		}
+	})
+
 	t.Run("a drop ends the watch of a count", func(t *testing.T) {
 		expectSuccess(t, "verify", addressFlag)
 		watcher := watch(t, qgraph.WatchOptions{Query: &leeds, Count: true})
