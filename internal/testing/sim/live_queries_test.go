@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -22,11 +23,16 @@ func newLiveIndexScenario(script func(*simulation, *indexAdministration)) scenar
 
 // followQuery passes each frame to handleFrame. The result returns the error that has ended the watch, or nil.
 func (s *simulation) followQuery(query txn.Query, handleFrame func(txn.Frame)) (getError func() error) {
+	return s.followLiveQuery(txn.WatchOptions{Query: &query, Interval: time.Millisecond}, handleFrame)
+}
+
+// followLiveQuery is followQuery for any options.
+func (s *simulation) followLiveQuery(options txn.WatchOptions, handleFrame func(txn.Frame)) (getError func() error) {
 	var err error
 	c := s.addClient(0)
 	c.startTask(func(t *task) {
 		var watcher *txn.Watcher
-		if watcher, err = c.engine.Watch(t, txn.WatchOptions{Query: &query, Interval: time.Millisecond}); err != nil {
+		if watcher, err = c.engine.Watch(t, options); err != nil {
 			return
 		}
 		defer watcher.Close()
@@ -117,6 +123,41 @@ func TestLiveRangeWaitsForUndecidedEntries(t *testing.T) {
 			}
 			return nil
 		})
+	}).run(t)
+}
+
+// The first page of each partition has only some of its entries, and all of those leave.
+func TestLiveCountWithALimitReadsPastItsFirstPages(t *testing.T) {
+	t.Parallel()
+	const objectCount = 400
+	newLiveIndexScenario(func(s *simulation, _ *indexAdministration) {
+		changeObjects := func(count int, change func(tx *txn.Tx, key string, number int) error) {
+			if err := s.runTransaction(nil, livenessTimeout, func(tx *txn.Tx) (err error) {
+				for number := range count {
+					err = errors.Join(err, change(tx, fmt.Sprint("slot/", number), number))
+				}
+				return err
+			}); err != nil {
+				s.failf("%w", err)
+			}
+		}
+		var counts []int
+		waitForCounts := func(expected ...int) {
+			s.waitUntil("a frame", livenessTimeout, func() error {
+				if !slices.Equal(counts, expected) {
+					return fmt.Errorf("the counts are %v, expected %v", counts, expected)
+				}
+				return nil
+			})
+		}
+		changeObjects(objectCount, putSlot)
+		s.runFor(time.Second)
+		s.followLiveQuery(txn.WatchOptions{Query: &txn.Query{Index: "slot", Limit: 2}, Count: true}, func(frame txn.Frame) {
+			counts = append(counts, frame.Totals.Count)
+		})
+		waitForCounts(2)
+		changeObjects(objectCount-1, func(tx *txn.Tx, key string, _ int) error { return tx.Delete(key) })
+		waitForCounts(2, 1)
 	}).run(t)
 }
 

@@ -60,6 +60,7 @@ var quickerTests = map[string]string{
 
 	"live_query_keeps_dropped_index": "TestDropEndsALiveQueryBeforeItsEntriesAreDeleted",
 	"live_query_ignores_range_locks": "TestLiveRangeWaitsForUndecidedEntries",
+	"live_totals_of_partial_range":   "TestLiveCountWithALimitReadsPastItsFirstPages",
 	"live_query_never_rewinds":       "TestLiveQueryProgressesWhileNewMembersKeepChanging",
 
 	"call_batch_ignores_missed_write": "TestSequencedCallsUnderRandomFaults",
