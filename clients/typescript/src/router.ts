@@ -230,11 +230,11 @@ export class Router {
     const { ids = [], httpAddresses = [] } = this.#preferredZone ?? {};
     const [url] = rotateRandomly(httpAddresses.flatMap((address) => this.#findUrl(address, sessionServer) ?? []));
     if (url === undefined || ids.includes(sessionServer.welcome.server) || this.#options.discoverServers === false || this.#isClosed) return;
-    this.#zoneMoveTimer = setTimeout(() => void this.#moveToZone(sessionServer, url), (maxDelayMs * (1 + Math.random())) / 2);
+    this.#zoneMoveTimer = setTimeout(() => void this.#moveSession(sessionServer, url), (maxDelayMs * (1 + Math.random())) / 2);
     (this.#zoneMoveTimer as { unref?(): void }).unref?.();
   }
 
-  async #moveToZone(sessionServer: Connection, url: string): Promise<void> {
+  async #moveSession(sessionServer: Connection, url: string): Promise<void> {
     const preferred = await this.#getToken()
       .then((token) => this.#dialAny([url], token))
       .catch(() => undefined);
@@ -320,6 +320,8 @@ export class Router {
         this.#preferredZone = batch.preferredZone;
         if (this.#sessionServer) this.#scheduleZoneMove(this.#sessionServer, zoneMoveIntervalMs);
       }
+      const advisedUrl = batch.advisedServer && this.#options.discoverServers !== false && this.#findUrl(batch.advisedServer.httpAddress, connection);
+      if (advisedUrl && connection === this.#sessionServer) void this.#moveSession(connection, advisedUrl);
       // If the server was unhealthy from the start, the others may be too, and each move discards the cache.
       if (batch.isUnhealthySessionServer) this.#replaceSessionServer(connection, connection.welcome.isUnhealthySessionServer ? minUnhealthySessionServerLifetimeMs : 0);
     });

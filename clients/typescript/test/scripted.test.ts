@@ -407,3 +407,13 @@ test("the session moves to the preferred zone", async (context) => {
   await client.view((tx) => tx.get("truck"));
   assert.deepEqual(urls.map((url) => new URL(url!).host), [distant.address, preferred.address]);
 });
+
+test("the session moves to the server that its server advises", async (context) => {
+  const advised = await startServer(context, () => answerRead);
+  const advise = (send: (batch: Batch) => void): Answer => (operation) => (send({ advisedServer: { httpAddress: advised.address } }), answerRead(operation));
+  const first = await startServer(context, advise, { httpAddresses: [advised.address] });
+  let sessionServerUrl: string | undefined;
+  const client = await connect(context, first.address, { onConnectionChange: (url) => (sessionServerUrl = url) });
+  await client.view((tx) => tx.get("truck"));
+  await waitUntil(() => sessionServerUrl?.includes(advised.address) === true);
+});

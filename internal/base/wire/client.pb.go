@@ -609,9 +609,10 @@ type ResponseBatch struct {
 	WatchFrames              []*WatchFrame `protobuf:"bytes,15,rep,name=watch_frames,json=watchFrames,proto3" json:"watch_frames,omitempty"`
 	UnresponsiveServers      []uint32      `protobuf:"varint,90,rep,packed,name=unresponsive_servers,json=unresponsiveServers,proto3" json:"unresponsive_servers,omitempty"` // the IDs of the servers that this one thinks have failed
 	// Unless addresses is empty, these replace those of the Welcome.
-	Addresses     []string     `protobuf:"bytes,91,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	HttpAddresses []string     `protobuf:"bytes,92,rep,name=http_addresses,json=httpAddresses,proto3" json:"http_addresses,omitempty"`
-	PreferredZone *ZoneServers `protobuf:"bytes,320,opt,name=preferred_zone,json=preferredZone,proto3" json:"preferred_zone,omitempty"`
+	Addresses     []string       `protobuf:"bytes,91,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	HttpAddresses []string       `protobuf:"bytes,92,rep,name=http_addresses,json=httpAddresses,proto3" json:"http_addresses,omitempty"`
+	PreferredZone *ZoneServers   `protobuf:"bytes,320,opt,name=preferred_zone,json=preferredZone,proto3" json:"preferred_zone,omitempty"`
+	AdvisedServer *AdvisedServer `protobuf:"bytes,321,opt,name=advised_server,json=advisedServer,proto3" json:"advised_server,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -723,6 +724,74 @@ func (x *ResponseBatch) GetPreferredZone() *ZoneServers {
 	return nil
 }
 
+func (x *ResponseBatch) GetAdvisedServer() *AdvisedServer {
+	if x != nil {
+		return x.AdvisedServer
+	}
+	return nil
+}
+
+// AdvisedServer leads most of what a session calls and watches. The client should try once to move its session there.
+type AdvisedServer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	HttpAddress   string                 `protobuf:"bytes,3,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdvisedServer) Reset() {
+	*x = AdvisedServer{}
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdvisedServer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdvisedServer) ProtoMessage() {}
+
+func (x *AdvisedServer) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdvisedServer.ProtoReflect.Descriptor instead.
+func (*AdvisedServer) Descriptor() ([]byte, []int) {
+	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *AdvisedServer) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *AdvisedServer) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *AdvisedServer) GetHttpAddress() string {
+	if x != nil {
+		return x.HttpAddress
+	}
+	return ""
+}
+
 // ZoneServers are the servers of the zone that has the leaders. A client should have its session there.
 type ZoneServers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -735,7 +804,7 @@ type ZoneServers struct {
 
 func (x *ZoneServers) Reset() {
 	*x = ZoneServers{}
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[7]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +816,7 @@ func (x *ZoneServers) String() string {
 func (*ZoneServers) ProtoMessage() {}
 
 func (x *ZoneServers) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[7]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +829,7 @@ func (x *ZoneServers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneServers.ProtoReflect.Descriptor instead.
 func (*ZoneServers) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{7}
+	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ZoneServers) GetIds() []uint32 {
@@ -820,7 +889,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +901,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +914,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{8}
+	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Request) GetId() uint64 {
@@ -1205,7 +1274,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1286,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1299,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{9}
+	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Response) GetId() uint64 {
@@ -1444,7 +1513,7 @@ type Routes struct {
 
 func (x *Routes) Reset() {
 	*x = Routes{}
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1525,7 @@ func (x *Routes) String() string {
 func (*Routes) ProtoMessage() {}
 
 func (x *Routes) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1538,7 @@ func (x *Routes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes.ProtoReflect.Descriptor instead.
 func (*Routes) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{10}
+	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Routes) GetAddresses() []string {
@@ -1540,7 +1609,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[11]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1621,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[11]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1634,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{11}
+	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadRequest) GetKeys() []string {
@@ -1688,7 +1757,7 @@ type ValidateRequest struct {
 
 func (x *ValidateRequest) Reset() {
 	*x = ValidateRequest{}
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1769,7 @@ func (x *ValidateRequest) String() string {
 func (*ValidateRequest) ProtoMessage() {}
 
 func (x *ValidateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1782,7 @@ func (x *ValidateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidateRequest.ProtoReflect.Descriptor instead.
 func (*ValidateRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{12}
+	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ValidateRequest) GetParts() []*Part {
@@ -1764,7 +1833,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[13]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +1845,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[13]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +1858,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{13}
+	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ResolveRequest) GetAttemptTime() uint64 {
@@ -1829,7 +1898,7 @@ type TraverseRequest struct {
 
 func (x *TraverseRequest) Reset() {
 	*x = TraverseRequest{}
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[14]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +1910,7 @@ func (x *TraverseRequest) String() string {
 func (*TraverseRequest) ProtoMessage() {}
 
 func (x *TraverseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[14]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +1923,7 @@ func (x *TraverseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraverseRequest.ProtoReflect.Descriptor instead.
 func (*TraverseRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{14}
+	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TraverseRequest) GetKeys() []string {
@@ -1926,7 +1995,7 @@ type Acknowledge struct {
 
 func (x *Acknowledge) Reset() {
 	*x = Acknowledge{}
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[15]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2007,7 @@ func (x *Acknowledge) String() string {
 func (*Acknowledge) ProtoMessage() {}
 
 func (x *Acknowledge) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[15]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2020,7 @@ func (x *Acknowledge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledge.ProtoReflect.Descriptor instead.
 func (*Acknowledge) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{15}
+	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Acknowledge) GetAttemptTime() uint64 {
@@ -1987,7 +2056,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[16]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1999,7 +2068,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[16]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2012,7 +2081,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{16}
+	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Release) GetTransaction() uint64 {
@@ -2090,7 +2159,7 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\x0fRequestEnvelope\x12\x1a\n" +
 	"\brequests\x18\x01 \x03(\fR\brequests\"\x1f\n" +
 	"\rRequestHeader\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"\x9a\x04\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"\xe1\x04\n" +
 	"\rResponseBatch\x12 \n" +
 	"\vwoken_waits\x18\x82\x01 \x03(\x06R\n" +
 	"wokenWaits\x126\n" +
@@ -2103,7 +2172,12 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\x14unresponsive_servers\x18Z \x03(\rR\x13unresponsiveServers\x12\x1c\n" +
 	"\taddresses\x18[ \x03(\tR\taddresses\x12%\n" +
 	"\x0ehttp_addresses\x18\\ \x03(\tR\rhttpAddresses\x12C\n" +
-	"\x0epreferred_zone\x18\xc0\x02 \x01(\v2\x1b.qgraph.wire.v1.ZoneServersR\rpreferredZone\"d\n" +
+	"\x0epreferred_zone\x18\xc0\x02 \x01(\v2\x1b.qgraph.wire.v1.ZoneServersR\rpreferredZone\x12E\n" +
+	"\x0eadvised_server\x18\xc1\x02 \x01(\v2\x1d.qgraph.wire.v1.AdvisedServerR\radvisedServer\"\\\n" +
+	"\rAdvisedServer\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +
+	"\fhttp_address\x18\x03 \x01(\tR\vhttpAddress\"d\n" +
 	"\vZoneServers\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\rR\x03ids\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12%\n" +
@@ -2237,7 +2311,7 @@ func file_qgraph_wire_v1_client_proto_rawDescGZIP() []byte {
 }
 
 var file_qgraph_wire_v1_client_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_qgraph_wire_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_qgraph_wire_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_qgraph_wire_v1_client_proto_goTypes = []any{
 	(ReadMode)(0),            // 0: qgraph.wire.v1.ReadMode
 	(*Hello)(nil),            // 1: qgraph.wire.v1.Hello
@@ -2247,98 +2321,100 @@ var file_qgraph_wire_v1_client_proto_goTypes = []any{
 	(*RequestEnvelope)(nil),  // 5: qgraph.wire.v1.RequestEnvelope
 	(*RequestHeader)(nil),    // 6: qgraph.wire.v1.RequestHeader
 	(*ResponseBatch)(nil),    // 7: qgraph.wire.v1.ResponseBatch
-	(*ZoneServers)(nil),      // 8: qgraph.wire.v1.ZoneServers
-	(*Request)(nil),          // 9: qgraph.wire.v1.Request
-	(*Response)(nil),         // 10: qgraph.wire.v1.Response
-	(*Routes)(nil),           // 11: qgraph.wire.v1.Routes
-	(*ReadRequest)(nil),      // 12: qgraph.wire.v1.ReadRequest
-	(*ValidateRequest)(nil),  // 13: qgraph.wire.v1.ValidateRequest
-	(*ResolveRequest)(nil),   // 14: qgraph.wire.v1.ResolveRequest
-	(*TraverseRequest)(nil),  // 15: qgraph.wire.v1.TraverseRequest
-	(*Acknowledge)(nil),      // 16: qgraph.wire.v1.Acknowledge
-	(*Release)(nil),          // 17: qgraph.wire.v1.Release
-	nil,                      // 18: qgraph.wire.v1.Welcome.ServerAddressesEntry
-	(*Failure)(nil),          // 19: qgraph.wire.v1.Failure
-	(*WatchFrame)(nil),       // 20: qgraph.wire.v1.WatchFrame
-	(*Commit)(nil),           // 21: qgraph.wire.v1.Commit
-	(*ScanRequest)(nil),      // 22: qgraph.wire.v1.ScanRequest
-	(*QueryRequest)(nil),     // 23: qgraph.wire.v1.QueryRequest
-	(*AdminRequest)(nil),     // 24: qgraph.wire.v1.AdminRequest
-	(*IndexCatalog)(nil),     // 25: qgraph.wire.v1.IndexCatalog
-	(*IndexRequest)(nil),     // 26: qgraph.wire.v1.IndexRequest
-	(*WatchRequest)(nil),     // 27: qgraph.wire.v1.WatchRequest
-	(*SnapshotRequest)(nil),  // 28: qgraph.wire.v1.SnapshotRequest
-	(*FeedRequest)(nil),      // 29: qgraph.wire.v1.FeedRequest
-	(*CallRequest)(nil),      // 30: qgraph.wire.v1.CallRequest
-	(*LockRequest)(nil),      // 31: qgraph.wire.v1.LockRequest
-	(*Item)(nil),             // 32: qgraph.wire.v1.Item
-	(*Redirect)(nil),         // 33: qgraph.wire.v1.Redirect
-	(*IndexResponse)(nil),    // 34: qgraph.wire.v1.IndexResponse
-	(*IndexedPrefixes)(nil),  // 35: qgraph.wire.v1.IndexedPrefixes
-	(*RangeRead)(nil),        // 36: qgraph.wire.v1.RangeRead
-	(*QueryResult)(nil),      // 37: qgraph.wire.v1.QueryResult
-	(*AdminResponse)(nil),    // 38: qgraph.wire.v1.AdminResponse
-	(*CallResult)(nil),       // 39: qgraph.wire.v1.CallResult
-	(*SnapshotResponse)(nil), // 40: qgraph.wire.v1.SnapshotResponse
-	(*FeedResponse)(nil),     // 41: qgraph.wire.v1.FeedResponse
-	(*LockGrant)(nil),        // 42: qgraph.wire.v1.LockGrant
-	(*ScannedPage)(nil),      // 43: qgraph.wire.v1.ScannedPage
-	(*RefreshResult)(nil),    // 44: qgraph.wire.v1.RefreshResult
-	(*Part)(nil),             // 45: qgraph.wire.v1.Part
-	(*RefreshOptions)(nil),   // 46: qgraph.wire.v1.RefreshOptions
-	(*Marker)(nil),           // 47: qgraph.wire.v1.Marker
+	(*AdvisedServer)(nil),    // 8: qgraph.wire.v1.AdvisedServer
+	(*ZoneServers)(nil),      // 9: qgraph.wire.v1.ZoneServers
+	(*Request)(nil),          // 10: qgraph.wire.v1.Request
+	(*Response)(nil),         // 11: qgraph.wire.v1.Response
+	(*Routes)(nil),           // 12: qgraph.wire.v1.Routes
+	(*ReadRequest)(nil),      // 13: qgraph.wire.v1.ReadRequest
+	(*ValidateRequest)(nil),  // 14: qgraph.wire.v1.ValidateRequest
+	(*ResolveRequest)(nil),   // 15: qgraph.wire.v1.ResolveRequest
+	(*TraverseRequest)(nil),  // 16: qgraph.wire.v1.TraverseRequest
+	(*Acknowledge)(nil),      // 17: qgraph.wire.v1.Acknowledge
+	(*Release)(nil),          // 18: qgraph.wire.v1.Release
+	nil,                      // 19: qgraph.wire.v1.Welcome.ServerAddressesEntry
+	(*Failure)(nil),          // 20: qgraph.wire.v1.Failure
+	(*WatchFrame)(nil),       // 21: qgraph.wire.v1.WatchFrame
+	(*Commit)(nil),           // 22: qgraph.wire.v1.Commit
+	(*ScanRequest)(nil),      // 23: qgraph.wire.v1.ScanRequest
+	(*QueryRequest)(nil),     // 24: qgraph.wire.v1.QueryRequest
+	(*AdminRequest)(nil),     // 25: qgraph.wire.v1.AdminRequest
+	(*IndexCatalog)(nil),     // 26: qgraph.wire.v1.IndexCatalog
+	(*IndexRequest)(nil),     // 27: qgraph.wire.v1.IndexRequest
+	(*WatchRequest)(nil),     // 28: qgraph.wire.v1.WatchRequest
+	(*SnapshotRequest)(nil),  // 29: qgraph.wire.v1.SnapshotRequest
+	(*FeedRequest)(nil),      // 30: qgraph.wire.v1.FeedRequest
+	(*CallRequest)(nil),      // 31: qgraph.wire.v1.CallRequest
+	(*LockRequest)(nil),      // 32: qgraph.wire.v1.LockRequest
+	(*Item)(nil),             // 33: qgraph.wire.v1.Item
+	(*Redirect)(nil),         // 34: qgraph.wire.v1.Redirect
+	(*IndexResponse)(nil),    // 35: qgraph.wire.v1.IndexResponse
+	(*IndexedPrefixes)(nil),  // 36: qgraph.wire.v1.IndexedPrefixes
+	(*RangeRead)(nil),        // 37: qgraph.wire.v1.RangeRead
+	(*QueryResult)(nil),      // 38: qgraph.wire.v1.QueryResult
+	(*AdminResponse)(nil),    // 39: qgraph.wire.v1.AdminResponse
+	(*CallResult)(nil),       // 40: qgraph.wire.v1.CallResult
+	(*SnapshotResponse)(nil), // 41: qgraph.wire.v1.SnapshotResponse
+	(*FeedResponse)(nil),     // 42: qgraph.wire.v1.FeedResponse
+	(*LockGrant)(nil),        // 43: qgraph.wire.v1.LockGrant
+	(*ScannedPage)(nil),      // 44: qgraph.wire.v1.ScannedPage
+	(*RefreshResult)(nil),    // 45: qgraph.wire.v1.RefreshResult
+	(*Part)(nil),             // 46: qgraph.wire.v1.Part
+	(*RefreshOptions)(nil),   // 47: qgraph.wire.v1.RefreshOptions
+	(*Marker)(nil),           // 48: qgraph.wire.v1.Marker
 }
 var file_qgraph_wire_v1_client_proto_depIdxs = []int32{
 	2,  // 0: qgraph.wire.v1.Hello.peer:type_name -> qgraph.wire.v1.PeerHello
-	19, // 1: qgraph.wire.v1.Welcome.failure:type_name -> qgraph.wire.v1.Failure
-	18, // 2: qgraph.wire.v1.Welcome.server_addresses:type_name -> qgraph.wire.v1.Welcome.ServerAddressesEntry
-	8,  // 3: qgraph.wire.v1.Welcome.preferred_zone:type_name -> qgraph.wire.v1.ZoneServers
-	9,  // 4: qgraph.wire.v1.RequestBatch.requests:type_name -> qgraph.wire.v1.Request
-	16, // 5: qgraph.wire.v1.RequestBatch.acknowledgements:type_name -> qgraph.wire.v1.Acknowledge
-	17, // 6: qgraph.wire.v1.RequestBatch.releases:type_name -> qgraph.wire.v1.Release
-	10, // 7: qgraph.wire.v1.ResponseBatch.responses:type_name -> qgraph.wire.v1.Response
-	20, // 8: qgraph.wire.v1.ResponseBatch.watch_frames:type_name -> qgraph.wire.v1.WatchFrame
-	8,  // 9: qgraph.wire.v1.ResponseBatch.preferred_zone:type_name -> qgraph.wire.v1.ZoneServers
-	12, // 10: qgraph.wire.v1.Request.read:type_name -> qgraph.wire.v1.ReadRequest
-	21, // 11: qgraph.wire.v1.Request.commit:type_name -> qgraph.wire.v1.Commit
-	13, // 12: qgraph.wire.v1.Request.validate:type_name -> qgraph.wire.v1.ValidateRequest
-	14, // 13: qgraph.wire.v1.Request.resolve:type_name -> qgraph.wire.v1.ResolveRequest
-	22, // 14: qgraph.wire.v1.Request.scan:type_name -> qgraph.wire.v1.ScanRequest
-	15, // 15: qgraph.wire.v1.Request.traverse:type_name -> qgraph.wire.v1.TraverseRequest
-	23, // 16: qgraph.wire.v1.Request.query:type_name -> qgraph.wire.v1.QueryRequest
-	24, // 17: qgraph.wire.v1.Request.admin:type_name -> qgraph.wire.v1.AdminRequest
-	25, // 18: qgraph.wire.v1.Request.install_catalog:type_name -> qgraph.wire.v1.IndexCatalog
-	26, // 19: qgraph.wire.v1.Request.indexes:type_name -> qgraph.wire.v1.IndexRequest
-	27, // 20: qgraph.wire.v1.Request.watch:type_name -> qgraph.wire.v1.WatchRequest
-	28, // 21: qgraph.wire.v1.Request.snapshot:type_name -> qgraph.wire.v1.SnapshotRequest
-	29, // 22: qgraph.wire.v1.Request.feed:type_name -> qgraph.wire.v1.FeedRequest
-	30, // 23: qgraph.wire.v1.Request.call:type_name -> qgraph.wire.v1.CallRequest
-	31, // 24: qgraph.wire.v1.Request.lock:type_name -> qgraph.wire.v1.LockRequest
-	19, // 25: qgraph.wire.v1.Response.failure:type_name -> qgraph.wire.v1.Failure
-	32, // 26: qgraph.wire.v1.Response.items:type_name -> qgraph.wire.v1.Item
-	32, // 27: qgraph.wire.v1.Response.referents:type_name -> qgraph.wire.v1.Item
-	33, // 28: qgraph.wire.v1.Response.redirects:type_name -> qgraph.wire.v1.Redirect
-	34, // 29: qgraph.wire.v1.Response.indexes:type_name -> qgraph.wire.v1.IndexResponse
-	35, // 30: qgraph.wire.v1.Response.indexed_prefixes:type_name -> qgraph.wire.v1.IndexedPrefixes
-	36, // 31: qgraph.wire.v1.Response.range:type_name -> qgraph.wire.v1.RangeRead
-	37, // 32: qgraph.wire.v1.Response.query:type_name -> qgraph.wire.v1.QueryResult
-	38, // 33: qgraph.wire.v1.Response.admin:type_name -> qgraph.wire.v1.AdminResponse
-	39, // 34: qgraph.wire.v1.Response.call:type_name -> qgraph.wire.v1.CallResult
-	40, // 35: qgraph.wire.v1.Response.snapshot:type_name -> qgraph.wire.v1.SnapshotResponse
-	41, // 36: qgraph.wire.v1.Response.feed:type_name -> qgraph.wire.v1.FeedResponse
-	11, // 37: qgraph.wire.v1.Response.routes:type_name -> qgraph.wire.v1.Routes
-	42, // 38: qgraph.wire.v1.Response.grant:type_name -> qgraph.wire.v1.LockGrant
-	43, // 39: qgraph.wire.v1.Response.pages:type_name -> qgraph.wire.v1.ScannedPage
-	44, // 40: qgraph.wire.v1.Response.refresh:type_name -> qgraph.wire.v1.RefreshResult
-	0,  // 41: qgraph.wire.v1.ReadRequest.mode:type_name -> qgraph.wire.v1.ReadMode
-	45, // 42: qgraph.wire.v1.ValidateRequest.parts:type_name -> qgraph.wire.v1.Part
-	46, // 43: qgraph.wire.v1.ValidateRequest.refresh:type_name -> qgraph.wire.v1.RefreshOptions
-	47, // 44: qgraph.wire.v1.ValidateRequest.unchanged_since:type_name -> qgraph.wire.v1.Marker
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	20, // 1: qgraph.wire.v1.Welcome.failure:type_name -> qgraph.wire.v1.Failure
+	19, // 2: qgraph.wire.v1.Welcome.server_addresses:type_name -> qgraph.wire.v1.Welcome.ServerAddressesEntry
+	9,  // 3: qgraph.wire.v1.Welcome.preferred_zone:type_name -> qgraph.wire.v1.ZoneServers
+	10, // 4: qgraph.wire.v1.RequestBatch.requests:type_name -> qgraph.wire.v1.Request
+	17, // 5: qgraph.wire.v1.RequestBatch.acknowledgements:type_name -> qgraph.wire.v1.Acknowledge
+	18, // 6: qgraph.wire.v1.RequestBatch.releases:type_name -> qgraph.wire.v1.Release
+	11, // 7: qgraph.wire.v1.ResponseBatch.responses:type_name -> qgraph.wire.v1.Response
+	21, // 8: qgraph.wire.v1.ResponseBatch.watch_frames:type_name -> qgraph.wire.v1.WatchFrame
+	9,  // 9: qgraph.wire.v1.ResponseBatch.preferred_zone:type_name -> qgraph.wire.v1.ZoneServers
+	8,  // 10: qgraph.wire.v1.ResponseBatch.advised_server:type_name -> qgraph.wire.v1.AdvisedServer
+	13, // 11: qgraph.wire.v1.Request.read:type_name -> qgraph.wire.v1.ReadRequest
+	22, // 12: qgraph.wire.v1.Request.commit:type_name -> qgraph.wire.v1.Commit
+	14, // 13: qgraph.wire.v1.Request.validate:type_name -> qgraph.wire.v1.ValidateRequest
+	15, // 14: qgraph.wire.v1.Request.resolve:type_name -> qgraph.wire.v1.ResolveRequest
+	23, // 15: qgraph.wire.v1.Request.scan:type_name -> qgraph.wire.v1.ScanRequest
+	16, // 16: qgraph.wire.v1.Request.traverse:type_name -> qgraph.wire.v1.TraverseRequest
+	24, // 17: qgraph.wire.v1.Request.query:type_name -> qgraph.wire.v1.QueryRequest
+	25, // 18: qgraph.wire.v1.Request.admin:type_name -> qgraph.wire.v1.AdminRequest
+	26, // 19: qgraph.wire.v1.Request.install_catalog:type_name -> qgraph.wire.v1.IndexCatalog
+	27, // 20: qgraph.wire.v1.Request.indexes:type_name -> qgraph.wire.v1.IndexRequest
+	28, // 21: qgraph.wire.v1.Request.watch:type_name -> qgraph.wire.v1.WatchRequest
+	29, // 22: qgraph.wire.v1.Request.snapshot:type_name -> qgraph.wire.v1.SnapshotRequest
+	30, // 23: qgraph.wire.v1.Request.feed:type_name -> qgraph.wire.v1.FeedRequest
+	31, // 24: qgraph.wire.v1.Request.call:type_name -> qgraph.wire.v1.CallRequest
+	32, // 25: qgraph.wire.v1.Request.lock:type_name -> qgraph.wire.v1.LockRequest
+	20, // 26: qgraph.wire.v1.Response.failure:type_name -> qgraph.wire.v1.Failure
+	33, // 27: qgraph.wire.v1.Response.items:type_name -> qgraph.wire.v1.Item
+	33, // 28: qgraph.wire.v1.Response.referents:type_name -> qgraph.wire.v1.Item
+	34, // 29: qgraph.wire.v1.Response.redirects:type_name -> qgraph.wire.v1.Redirect
+	35, // 30: qgraph.wire.v1.Response.indexes:type_name -> qgraph.wire.v1.IndexResponse
+	36, // 31: qgraph.wire.v1.Response.indexed_prefixes:type_name -> qgraph.wire.v1.IndexedPrefixes
+	37, // 32: qgraph.wire.v1.Response.range:type_name -> qgraph.wire.v1.RangeRead
+	38, // 33: qgraph.wire.v1.Response.query:type_name -> qgraph.wire.v1.QueryResult
+	39, // 34: qgraph.wire.v1.Response.admin:type_name -> qgraph.wire.v1.AdminResponse
+	40, // 35: qgraph.wire.v1.Response.call:type_name -> qgraph.wire.v1.CallResult
+	41, // 36: qgraph.wire.v1.Response.snapshot:type_name -> qgraph.wire.v1.SnapshotResponse
+	42, // 37: qgraph.wire.v1.Response.feed:type_name -> qgraph.wire.v1.FeedResponse
+	12, // 38: qgraph.wire.v1.Response.routes:type_name -> qgraph.wire.v1.Routes
+	43, // 39: qgraph.wire.v1.Response.grant:type_name -> qgraph.wire.v1.LockGrant
+	44, // 40: qgraph.wire.v1.Response.pages:type_name -> qgraph.wire.v1.ScannedPage
+	45, // 41: qgraph.wire.v1.Response.refresh:type_name -> qgraph.wire.v1.RefreshResult
+	0,  // 42: qgraph.wire.v1.ReadRequest.mode:type_name -> qgraph.wire.v1.ReadMode
+	46, // 43: qgraph.wire.v1.ValidateRequest.parts:type_name -> qgraph.wire.v1.Part
+	47, // 44: qgraph.wire.v1.ValidateRequest.refresh:type_name -> qgraph.wire.v1.RefreshOptions
+	48, // 45: qgraph.wire.v1.ValidateRequest.unchanged_since:type_name -> qgraph.wire.v1.Marker
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_client_proto_init() }
@@ -2356,7 +2432,7 @@ func file_qgraph_wire_v1_client_proto_init() {
 	file_qgraph_wire_v1_snapshot_proto_init()
 	file_qgraph_wire_v1_view_proto_init()
 	file_qgraph_wire_v1_watch_proto_init()
-	file_qgraph_wire_v1_client_proto_msgTypes[8].OneofWrappers = []any{
+	file_qgraph_wire_v1_client_proto_msgTypes[9].OneofWrappers = []any{
 		(*Request_Read)(nil),
 		(*Request_Commit)(nil),
 		(*Request_Validate)(nil),
@@ -2381,7 +2457,7 @@ func file_qgraph_wire_v1_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qgraph_wire_v1_client_proto_rawDesc), len(file_qgraph_wire_v1_client_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -220,6 +220,7 @@ type PeerBatch struct {
 	Degraded          bool   `protobuf:"varint,9,opt,name=degraded,proto3" json:"degraded,omitempty"`
 	SlowdownPercent   uint32 `protobuf:"varint,120,opt,name=slowdown_percent,json=slowdownPercent,proto3" json:"slowdown_percent,omitempty"` // the sender's commit latency, relative to that without background work; 0: unknown
 	NeedsRepair       bool   `protobuf:"varint,122,opt,name=needs_repair,json=needsRepair,proto3" json:"needs_repair,omitempty"`             // the sender has returned, or one of its voters needs a checkpoint
+	SessionCount      uint32 `protobuf:"varint,53,opt,name=session_count,json=sessionCount,proto3" json:"session_count,omitempty"`           // of the sender; not sent to a replication peer
 	Time              uint64 `protobuf:"varint,10,opt,name=time,proto3" json:"time,omitempty"`
 	// The sender's commit clock; see package committime.
 	HighestTime         uint64                      `protobuf:"varint,12,opt,name=highest_time,json=highestTime,proto3" json:"highest_time,omitempty"`
@@ -377,6 +378,13 @@ func (x *PeerBatch) GetNeedsRepair() bool {
 		return x.NeedsRepair
 	}
 	return false
+}
+
+func (x *PeerBatch) GetSessionCount() uint32 {
+	if x != nil {
+		return x.SessionCount
+	}
+	return 0
 }
 
 func (x *PeerBatch) GetTime() uint64 {
@@ -2701,7 +2709,7 @@ var File_qgraph_wire_v1_peer_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19qgraph/wire/v1/peer.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/affinity.proto\x1a qgraph/wire/v1/transaction.proto\x1a\x1aqgraph/wire/v1/index.proto\x1a\x1bqgraph/wire/v1/layout.proto\x1a\x19qgraph/wire/v1/call.proto\x1a\x1fqgraph/wire/v1/change_log.proto\x1a\x1bqgraph/wire/v1/client.proto\x1a\x19qgraph/wire/v1/feed.proto\x1a\x19qgraph/wire/v1/lock.proto\x1a\x1dqgraph/wire/v1/snapshot.proto\x1a\x19qgraph/wire/v1/view.proto\x1a\x1aqgraph/wire/v1/watch.proto\"\xb7\x15\n" +
+	"\x19qgraph/wire/v1/peer.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/affinity.proto\x1a qgraph/wire/v1/transaction.proto\x1a\x1aqgraph/wire/v1/index.proto\x1a\x1bqgraph/wire/v1/layout.proto\x1a\x19qgraph/wire/v1/call.proto\x1a\x1fqgraph/wire/v1/change_log.proto\x1a\x1bqgraph/wire/v1/client.proto\x1a\x19qgraph/wire/v1/feed.proto\x1a\x19qgraph/wire/v1/lock.proto\x1a\x1dqgraph/wire/v1/snapshot.proto\x1a\x19qgraph/wire/v1/view.proto\x1a\x1aqgraph/wire/v1/watch.proto\"\xdc\x15\n" +
 	"\tPeerBatch\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12-\n" +
 	"\x12target_incarnation\x18\x02 \x01(\x06R\x11targetIncarnation\x12\x1a\n" +
@@ -2713,7 +2721,8 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\vunreachable\x18\b \x01(\bR\vunreachable\x12\x1a\n" +
 	"\bdegraded\x18\t \x01(\bR\bdegraded\x12)\n" +
 	"\x10slowdown_percent\x18x \x01(\rR\x0fslowdownPercent\x12!\n" +
-	"\fneeds_repair\x18z \x01(\bR\vneedsRepair\x12\x12\n" +
+	"\fneeds_repair\x18z \x01(\bR\vneedsRepair\x12#\n" +
+	"\rsession_count\x185 \x01(\rR\fsessionCount\x12\x12\n" +
 	"\x04time\x18\n" +
 	" \x01(\x04R\x04time\x12!\n" +
 	"\fhighest_time\x18\f \x01(\x04R\vhighestTime\x12.\n" +

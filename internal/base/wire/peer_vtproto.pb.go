@@ -37,6 +37,7 @@ func (m *PeerBatch) CloneVT() *PeerBatch {
 	r.Degraded = m.Degraded
 	r.SlowdownPercent = m.SlowdownPercent
 	r.NeedsRepair = m.NeedsRepair
+	r.SessionCount = m.SessionCount
 	r.Time = m.Time
 	r.HighestTime = m.HighestTime
 	r.HighestCommitTime = m.HighestCommitTime
@@ -1161,6 +1162,13 @@ func (m *PeerBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xe2
 		}
+	}
+	if m.SessionCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SessionCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa8
 	}
 	if len(m.RelayedWatchPushes) > 0 {
 		for iNdEx := len(m.RelayedWatchPushes) - 1; iNdEx >= 0; iNdEx-- {
@@ -3724,6 +3732,9 @@ func (m *PeerBatch) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.SessionCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SessionCount))
+	}
 	if len(m.Relayed) > 0 {
 		for _, e := range m.Relayed {
 			l = e.SizeVT()
@@ -5681,6 +5692,25 @@ func (m *PeerBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionCount", wireType)
+			}
+			m.SessionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SessionCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Relayed", wireType)

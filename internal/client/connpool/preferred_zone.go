@@ -3,6 +3,7 @@ package connpool
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 	"unique"
 
@@ -16,6 +17,7 @@ type preferredZoneState struct {
 	preferredServers   []uint32
 	preferredAddresses []string
 	isMoveScheduled    bool
+	advisedServer      uint32 // see followAdvice; 0 once a session server is adopted
 }
 
 // setPreferredZoneLocked takes the zone, which may be nil, of a Welcome or an announcement.
@@ -33,9 +35,20 @@ func (p *Pool) isOutsidePreferredZoneLocked(c *Connection) bool {
 	return c != nil && len(p.preferredServers) > 0 && !slices.Contains(p.preferredServers, c.server)
 }
 
-// isStandbyPreferredLocked reports whether only the standby is in the preferred zone.
+// isStandbyPreferredLocked reports whether the standby is the advised server, or only it is in the preferred zone.
 func (p *Pool) isStandbyPreferredLocked(sessionServer *Connection) bool {
-	return p.standby != nil && p.isOutsidePreferredZoneLocked(sessionServer) && !p.isOutsidePreferredZoneLocked(p.standby)
+	return p.standby != nil && (p.advisedServer != 0 && p.standby.server == p.advisedServer ||
+		p.isOutsidePreferredZoneLocked(sessionServer) && !p.isOutsidePreferredZoneLocked(p.standby))
+}
+
+// followAdvice dials the server that c has advised, once.
+func (p *Pool) followAdvice(c *Connection, advised *wire.AdvisedServer) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if c == p.sessionServer.Load() && p.search == nil && !p.config.DisableDiscovery {
+		p.advisedServer = advised.Id
+		p.startSearchAmongLocked(c, []string{strings.Clone(advised.Address)})
+	}
 }
 
 // drawPreferredAddressLocked returns "" if no zone is preferred.

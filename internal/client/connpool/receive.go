@@ -87,6 +87,9 @@ func (c *Connection) HandleBatch(payload []byte) (err error) {
 	if len(batch.Addresses) > 0 && !c.IsDirect() {
 		p.handleAddresses(c, batch)
 	}
+	if batch.AdvisedServer != nil {
+		p.followAdvice(c, batch.AdvisedServer)
+	}
 	c.takeCalls(c.responses)
 	c.reportHealth(batch)
 	c.getCache().Invalidate(batch)

@@ -179,7 +179,7 @@ func (p *Pool) adoptStandbyLocked() {
 	p.standby, p.lastAddress, p.reporterAddress = nil, c.address, ""
 	p.clusterID, p.term, p.ancestorClusterIDs = c.sessionServer.ClusterID, c.term, c.ancestorClusterIDs
 	p.adoptedAt, p.isSessionServerRejected = p.environment.GetMonotonicTime(), false
-	p.nextSearchAt, p.searchDelay = 0, 0
+	p.nextSearchAt, p.searchDelay, p.advisedServer = 0, 0, 0
 	if previous := p.sessionServer.Swap(c); previous != nil {
 		p.retireLocked(previous)
 	}

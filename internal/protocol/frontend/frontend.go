@@ -53,6 +53,7 @@ type Frontend struct {
 	waits     *waits.Table
 	admission admission
 	sessions  sessionTable
+	advisor   sessionAdvisor
 	locator   locator
 	forwards  forwardTable
 	calls     callTable
@@ -78,6 +79,7 @@ func New(
 		process: state, hasWatch: h.Watches.HasWatch, byClient: map[uint32]*session{},
 		interest: subscription.NewQueue(limits.SubscriptionEntries, h.sessions.sendInvalidation),
 	}
+	h.advisor = sessionAdvisor{process: state, links: links, sessions: &h.sessions}
 	h.locator = locator{
 		process: state, routes: routes, findWatchedShard: h.Watches.FindWatchedShard,
 		cache: relocation.NewCache(uint32(len(state.Layout.Shards)), limits.SubscriptionEntries),
@@ -130,7 +132,9 @@ func (h *Frontend) OpenSession(client uint32, identity Identity) {
 	h.sessions.byClient[client] = &session{
 		client: client, principal: identity.Principal, canRead: identity.CanRead, readablePrefixes: identity.ReadablePrefixes,
 		isMaintenance: identity.IsMaintenance, schedule: schedule, ranges: identity.Ranges, memberFilter: newMemberFilter(identity),
+		affinity: leaderAffinity{openedAt: h.process.Now},
 	}
+	h.links.SessionCount = len(h.sessions.byClient)
 }
 
 // CloseSession removes a client. Its commits in progress run to their end.
@@ -139,6 +143,7 @@ func (h *Frontend) CloseSession(client uint32) {
 		s.isClosed = true
 		s.schedule.Close()
 		delete(h.sessions.byClient, client)
+		h.links.SessionCount = len(h.sessions.byClient)
 		h.Watches.CloseClient(client)
 		h.locks.advanceLocks()
 	}

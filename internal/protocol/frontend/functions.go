@@ -29,7 +29,11 @@ func (h *Frontend) callFunction(op *operation, request *wire.CallRequest) {
 		}
 		h.finish(op, response)
 	}
-	switch leader, failure := h.routeFunctionCall(request); {
+	leader, failure := h.routeFunctionCall(request)
+	if failure == nil && !hidesLocation {
+		h.advisor.recordLeader(op.session, leader, callScore)
+	}
+	switch {
 	case failure != nil:
 		h.finish(op, &wire.Response{Failure: failure})
 	case leader == h.process.Server:

@@ -43,6 +43,7 @@ type session struct {
 	watchLoadCount   int // of those requests
 	isClosed         bool
 	grants           grantHistory
+	affinity         leaderAffinity
 
 	deferredInvalidations
 	outgoingFrameBytes int // of the watches' items in outgoing

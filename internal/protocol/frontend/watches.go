@@ -25,6 +25,7 @@ func (h *Frontend) newWatchHub(getQueueBytes func(client uint32) int) *watch.Hub
 				s.outgoingFrameBytes += len(item.Key) + len(item.Content)
 			}
 		},
+		RecordLeader: func(client, leader uint32) { h.advisor.recordLeader(h.sessions.byClient[client], leader, changeScore) },
 		IsCongested: func(client uint32) bool {
 			return h.sessions.byClient[client].outgoingFrameBytes+getQueueBytes(client) >= maxWatchQueueBytes
 		},

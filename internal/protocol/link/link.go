@@ -54,6 +54,7 @@ type link struct {
 	contact       contactPeriod
 
 	syncedTimeLimit uint64
+	sessionCount    uint32
 
 	accrual *accrual.Detector
 	detector
@@ -64,6 +65,8 @@ type link struct {
 type Table struct {
 	// LocalLeaders must be set before this server sends a request to itself.
 	LocalLeaders LocalLeaders
+	// SessionCount is what GetSessionCount returns on the other servers.
+	SessionCount int
 
 	process    *nodestate.State
 	observer   Observer
@@ -179,6 +182,9 @@ func (l *link) clearOutgoing() {
 // GetEchoedRound returns the last flush that server is known to have received.
 func (t *Table) GetEchoedRound(server uint32) uint64 { return t.get(server).echoedRound }
 
+// GetSessionCount returns the sessions of a server that is no replication peer, as of its last batch.
+func (t *Table) GetSessionCount(server uint32) int { return int(t.get(server).sessionCount) }
+
 // GetIncarnation returns the incarnation that was last heard from server, or 0.
 func (t *Table) GetIncarnation(server uint32) uint64 { return t.get(server).incarnation }
 
@@ -210,7 +216,9 @@ func (t *Table) Flush(send func(server uint32, batch *wire.PeerBatch)) {
 		batch.Unreachable, batch.Degraded = l.isSilent(), t.isDegraded
 		batch.CatchingUp = t.IsCatchingUp(t.process.Server)
 		batch.Time, batch.Epoch = t.process.GetClusterTime(), t.epoch
-		t.writeCommitClock(batch)
+		if t.writeCommitClock(batch); !l.isReplicationPeer {
+			batch.SessionCount = uint32(t.SessionCount)
+		}
 		batch.ConnectedSinceMs = t.connected.getStartMs(t.process.GetClusterTime())
 		// Frequent batches to a server that this one cannot hear would hide the cut from both.
 		if l.unansweredCount++; l.unansweredCount > maxUnansweredCount && t.process.Now-l.heardAt > timeouts.Stall {
@@ -251,7 +259,7 @@ func (t *Table) Receive(from, relay uint32, batch *wire.PeerBatch) bool {
 	isForUs := batch.TargetIncarnation == 0 || batch.TargetIncarnation == t.process.Incarnation
 	hasGap := batch.Sequence != l.receivedSequence+1 || !isForUs
 	l.receivedSequence, l.receivedRound = batch.Sequence, batch.Round
-	l.receivedEpoch = batch.Epoch
+	l.receivedEpoch, l.sessionCount = batch.Epoch, batch.SessionCount
 	isReset := isRestart || hasGap || batch.Resync
 	if batch.TargetIncarnation == t.process.Incarnation {
 		l.recordEcho(batch)

@@ -26,6 +26,8 @@ type HubConfig struct {
 	Routes  *route.Table
 	// SendFrame queues frame for a client.
 	SendFrame func(client uint32, frame *wire.WatchFrame)
+	// RecordLeader reports that leader has pushed a change for a watch of keys and prefixes of client.
+	RecordLeader func(client, leader uint32)
 	// IsCongested reports whether so much output waits for a client that its watches must wait.
 	IsCongested func(client uint32) bool
 	// TargetBytes bounds the keys and prefixes of all watches, and separately the versions of listings and held objects.

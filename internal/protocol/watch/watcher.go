@@ -27,6 +27,7 @@ const (
 type change struct {
 	*wire.WatchChange
 	directory      uint32
+	leader         uint32 // set only by distributeChange
 	size           int
 	referenceCount int
 	detachedItem   *wire.Item // see getDetachedItem
@@ -104,7 +105,7 @@ func containsShard(sortedShards []uint32, shard uint32) bool {
 }
 
 func (h *Hub) distributeChange(number uint32, pushed *wire.WatchChange) {
-	c := &change{WatchChange: pushed, directory: h.findDirectory(pushed.Item.Key), size: measureChange(pushed)}
+	c := &change{WatchChange: pushed, directory: h.findDirectory(pushed.Item.Key), size: measureChange(pushed), leader: h.shards[number].upstream.server}
 	h.shards[number].visitMatches(pushed.Item.Key, func(s subscriber) { s.takeChange(h, c) })
 }
 
@@ -112,6 +113,7 @@ func (w *watcher) takeChange(h *Hub, c *change) {
 	if w.needsFullReload || c.Item.Counter != "" {
 		return
 	}
+	h.RecordLeader(w.client, c.leader)
 	if c.referenceCount++; c.referenceCount == 1 {
 		h.backlogBytes += c.size
 	}

@@ -14,11 +14,13 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
 	"github.com/dalmoor-freight/qgraph/internal/testing/bench"
 	"github.com/dalmoor-freight/qgraph/internal/testing/bench/fleet"
+	"github.com/dalmoor-freight/qgraph/internal/testing/mixedload"
 )
 
 var (
 	peakServerCount = flag.Int("peak-servers", 24, "the servers of TestFramesPerCommitAtThePeak")
 	peakLoadShare   = flag.Float64("peak-load", 0.04, "its share of the peak's depots, watchers and rates; the default keeps the peak's traffic per link")
+	peakWarmUp      = flag.Duration("peak-warm-up", 2*time.Second, "its time under load before the measurement; sessions move to their leaders from 5s on")
 	peakRoundTrip   = flag.Duration("peak-round-trip", 2*time.Millisecond, "its round trip")
 )
 
@@ -188,7 +190,8 @@ func (c *peakCluster) measureCounters(duration time.Duration) map[string]float64
 // The flags -peak-servers 120 -peak-load 1 give the whole peak, which takes minutes.
 func TestFramesPerCommitAtThePeak(t *testing.T) {
 	t.Parallel()
-	const warmUp, duration = 2 * time.Second, time.Second
+	const duration = time.Second
+	warmUp := *peakWarmUp
 	c, rate := startPeakCluster(t, *peakServerCount, *peakLoadShare), peakRate**peakLoadShare
 	reassignments := c.startStream("reassignments", rate, warmUp+duration, c.drawPeakReassignment)
 	views := c.startStream("views", peakViewRate**peakLoadShare, warmUp+duration, c.drawPeakView)
@@ -207,4 +210,55 @@ func TestFramesPerCommitAtThePeak(t *testing.T) {
 	}
 	c.expectCommits(reassignments, 100*time.Millisecond)
 	c.expectCommits(views, 100*time.Millisecond)
+}
+
+// One depot is far too popular for all its clients to move to its leader.
+func TestSessionsMoveToTheLeaderOfTheirCallsAndChanges(t *testing.T) {
+	t.Parallel()
+	const serverCount, callerCount, duration = 24, 24, 20 * time.Second
+	c := startPeakCluster(t, serverCount, 0.002)
+	c.sentCalls = map[uint64]*sentCall{}
+	startCaller := func(key string) *client {
+		added := c.addClient(0)
+		c.startTask(func(running *task) {
+			for end := c.now + duration; c.now < end && running.sleep(c.random.drawAround(time.Second)) == nil; {
+				_, err := (&caller{added, running, hotTimeout}).Call(txn.Options{}, key,
+					func(tx *txn.Tx, _ mixedload.Client, _ wire.AttemptID) ([]byte, error) { return incrementKeys(tx, key) })
+				if err != nil && !running.isStopped {
+					t.Errorf("a call on %s failed: %v", key, err)
+				}
+			}
+		})
+		return added
+	}
+	findSessionServer := func(of *client) *server { return of.findSessionServerConnection().process.server }
+	var popularCallers []*client
+	for index := range callerCount {
+		startCaller(fmt.Sprint("own/", index))
+	}
+	reassignments := c.startStream("reassignments", 200, duration, c.drawPeakReassignment)
+	early := c.measureCounters(4 * time.Second)
+	c.advance(duration - 8*time.Second)
+	late := c.measureCounters(4 * time.Second)
+	c.expectCommits(reassignments, time.Second)
+	t.Logf("forwarded calls: %v, and then %v; frames for watches: %v, and then %v", early["calls_forwarded"], late["calls_forwarded"],
+		early["batches_for_watches"], late["batches_for_watches"])
+	if late["calls_forwarded"] > early["calls_forwarded"]*2/3 { // a third of the leaders are replication peers
+		t.Error("expected at least a third fewer forwarded calls")
+	}
+	if p99 := findPercentile(c.visibleDelays, 99); p99 > 150*time.Millisecond {
+		t.Errorf("changes were visible after a p99 of %v while the sessions moved, expected at most 150ms", p99)
+	}
+
+	for range 10 * serverCount {
+		popularCallers = append(popularCallers, startCaller("popular"))
+	}
+	c.advance(duration)
+	counts := map[*server]int{}
+	for _, popular := range popularCallers {
+		counts[findSessionServer(popular)]++
+	}
+	if highest := slices.Max(slices.Collect(maps.Values(counts))); highest > len(popularCallers)/3 {
+		t.Errorf("%d of %d callers of one object have one session server, expected at most a third", highest, len(popularCallers))
+	}
 }
