@@ -50,7 +50,7 @@ measure_backlog() {
   cursor=$("$qgraph" changes cursor "$address") started_at=$(date +%s%3N)
   start_backup
   until [[ $(ls "$work_directory/archive/changes" | tail -1) > $cursor ]]; do sleep 0.02; done
-  echo "backlog: $((rate * (duration + warm_up) * 1000 / ($(date +%s%3N) - started_at))) txn/s, $(du -sm "$work_directory/archive/changes" | cut -f1) MiB"
+  echo "backlog: $((commit_count * 1000 / ($(date +%s%3N) - started_at))) txn/s, $(du -sm "$work_directory/archive/changes" | cut -f1) MiB"
 }
 
 get_reader_ticks() { for pid in "${reader_pids[@]}"; do awk '{ printf "%d ", $14 + $15 }' "/proc/$pid/stat"; done; }
@@ -61,9 +61,10 @@ measure_run() {
   while sleep 0.2; do "$qgraph" changes consumer list --json "$address" || true; done >"$work_directory/lags" 2>/dev/null &
   report=$(run_driver --steps run --rate "$rate" --warm-up "${warm_up}s" --duration "${duration}s") || true
   kill $!
+  commit_count=$(awk -v seconds=$((duration + warm_up)) '$1 == "reassign" { print int($2 * seconds) }' <<<"$report")
   awk -v name="$1" '$1 == "reassign" { printf "%s: %d txn/s, p99 %s ms, %s misses", name, $2, $4, $9 }
     $1 == "per" && $2 == "commit:" { printf ", servers %s us", $9 }' <<<"$report"
-  awk -v count=$((rate * (duration + warm_up))) '{ for (i = 1; i <= NF / 2; i++) printf ", reader %.1f us", ($(i + NF / 2) - $i) * 10000 / count }' \
+  awk -v count="$commit_count" '{ for (i = 1; i <= NF / 2; i++) printf ", reader %.1f us", ($(i + NF / 2) - $i) * 10000 / count }' \
     <<<"$ticks_before $(get_reader_ticks)"
   sed -E 's/.*"lag_seconds":([^,]*),.*"name":"([a-z]*).*/\2 \1/' "$work_directory/lags" |
     awk '$2 > lags[$1] { lags[$1] = $2 } END { for (name in lags) printf ", lag of %s %.2f s", name, lags[name]; print "" }'
