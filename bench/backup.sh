@@ -84,7 +84,7 @@ if [[ $mode == continuous ]]; then
   measure_run backup
   create_indexes
   measure_run "backup, indexes"
-  "$qgraph" changes consumer create billing --after latest "$address" >/dev/null
+  "$qgraph" changes consumer create billing --partitions 4 --after latest "$address" >/dev/null
   start_reader changes --consumer billing --follow
   measure_run "backup, indexes, consumer"
 else

@@ -2,6 +2,7 @@ package objectstore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/md5"
 	"encoding/base64"
@@ -9,19 +10,27 @@ import (
 	"io"
 
 	"github.com/minio/minio-go/v7"
+	"golang.org/x/sync/errgroup"
 )
 
 const (
-	// defaultPartBytes bounds the memory of one upload. With maxPartCount, a file has at most 1.2 TiB.
+	// defaultPartBytes bounds the memory of one upload, which holds two parts. With maxPartCount, a file has at most 1.2 TiB.
 	defaultPartBytes = 128 << 20
 	maxPartCount     = 10_000
+	// Content that is in memory already goes over several connections, because the service limits the rate of each.
+	bufferedPartBytes       = 8 << 20
+	bufferedPartConcurrency = 8
 )
 
 // Put sends the parts itself, each with its length. For Google Cloud Storage, the client library would send content of an
 // unknown length in one request, which it then refuses to do.
 func (s s3Store) Put(ctx context.Context, name string, content io.Reader) error {
-	key, part := s.getKey(name), new(bytes.Buffer)
-	if err := s.readPart(part, content); err != nil {
+	key, concurrency := s.getKey(name), 1
+	if _, isBuffered := content.(*bytes.Buffer); isBuffered {
+		s.partBytes, concurrency = min(s.partBytes, bufferedPartBytes), bufferedPartConcurrency
+	}
+	part, err := s.readPart(content)
+	if err != nil {
 		return err
 	}
 	if part.Len() < s.partBytes {
@@ -33,14 +42,14 @@ func (s s3Store) Put(ctx context.Context, name string, content io.Reader) error 
 		})
 	}
 	var uploadID string
-	err := s.repeatRequest(ctx, func() (err error) {
+	err = s.repeatRequest(ctx, func() (err error) {
 		uploadID, err = s.client.NewMultipartUpload(ctx, s.bucket, key, minio.PutObjectOptions{})
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	if err := s.putParts(ctx, key, uploadID, part, content); err != nil {
+	if err := s.putParts(ctx, key, uploadID, part, content, concurrency); err != nil {
 		abortCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), firstRetryTimeout)
 		defer cancel()
 		_ = s.client.AbortMultipartUpload(abortCtx, s.bucket, key, uploadID) // DeleteUnfinished repeats it
@@ -49,35 +58,42 @@ func (s s3Store) Put(ctx context.Context, name string, content io.Reader) error 
 	return nil
 }
 
-// readPart replaces part by the next bytes of content. It is shorter than partBytes only at the end.
-func (s s3Store) readPart(part *bytes.Buffer, content io.Reader) error {
-	part.Reset()
+// readPart returns the next bytes of content. They are fewer than partBytes only at the end.
+func (s s3Store) readPart(content io.Reader) (*bytes.Buffer, error) {
+	part := new(bytes.Buffer)
 	_, err := part.ReadFrom(io.LimitReader(content, int64(s.partBytes)))
-	return err
+	return part, err
 }
 
-// putParts uploads part and the remainder of content, and completes the upload.
-func (s s3Store) putParts(ctx context.Context, key, uploadID string, part *bytes.Buffer, content io.Reader) error {
-	var parts []minio.CompletePart
-	for number := 1; part.Len() > 0; number++ {
-		if number > maxPartCount {
-			return fmt.Errorf("the file exceeds %d parts of %d bytes, the limit of an upload to S3", maxPartCount, s.partBytes)
+// putParts uploads part and the remainder of content, and completes the upload. It reads the next part during the uploads.
+func (s s3Store) putParts(ctx context.Context, key, uploadID string, part *bytes.Buffer, content io.Reader, concurrency int) error {
+	parts, partCount := make([]minio.CompletePart, maxPartCount), 0
+	uploads, uploadCtx := errgroup.WithContext(ctx)
+	uploads.SetLimit(concurrency)
+	var err error
+	for err == nil && part.Len() > 0 {
+		if partCount++; partCount > maxPartCount {
+			err = fmt.Errorf("the file exceeds %d parts of %d bytes, the limit of an upload to S3", maxPartCount, s.partBytes)
+			break
 		}
-		options := minio.PutObjectPartOptions{Md5Base64: computeMD5(part.Bytes())}
-		err := s.repeatRequest(ctx, func() error {
-			stored, err := s.client.PutObjectPart(ctx, s.bucket, key, uploadID, number, bytes.NewReader(part.Bytes()), int64(part.Len()), options)
-			parts = append(parts[:number-1], minio.CompletePart{PartNumber: number, ETag: stored.ETag})
-			return err
+		number, data := partCount, part.Bytes()
+		uploads.Go(func() error {
+			options := minio.PutObjectPartOptions{Md5Base64: computeMD5(data)}
+			return s.repeatRequest(uploadCtx, func() error {
+				stored, err := s.client.PutObjectPart(uploadCtx, s.bucket, key, uploadID, number, bytes.NewReader(data), int64(len(data)), options)
+				parts[number-1] = minio.CompletePart{PartNumber: number, ETag: stored.ETag}
+				return err
+			})
 		})
-		if err == nil {
-			err = s.readPart(part, content)
-		}
-		if err != nil {
-			return err
+		if err = uploadCtx.Err(); err == nil {
+			part, err = s.readPart(content)
 		}
 	}
+	if err := cmp.Or(uploads.Wait(), err); err != nil {
+		return err
+	}
 	return s.repeatRequest(ctx, func() error {
-		_, err := s.client.CompleteMultipartUpload(ctx, s.bucket, key, uploadID, parts, minio.PutObjectOptions{})
+		_, err := s.client.CompleteMultipartUpload(ctx, s.bucket, key, uploadID, parts[:partCount], minio.PutObjectOptions{})
 		return err
 	})
 }
