@@ -63,8 +63,8 @@ func Compile(source *wire.CatalogIndex) (*Index, error) {
 	if repeatedCount > 1 {
 		return nil, fmt.Errorf("index %q has %d fields that are references or arrays, expected at most 1", definition.Name, repeatedCount)
 	}
-	if definition.ExpireAfterSeconds != nil && x.fields[0].kind != timeField {
-		return nil, fmt.Errorf("index %q expires objects, but its first field is %q, expected PATH:time", definition.Name, definition.Fields[0])
+	if definition.ExpireAfterSeconds != nil && (x.fields[0].kind != timeField || x.fields[0].isRepeated()) {
+		return nil, fmt.Errorf("index %q expires objects, but its first field is %q, expected PATH:time without []", definition.Name, definition.Fields[0])
 	}
 	for _, text := range definition.Conditions {
 		parsed, err := parseCondition(text, definition.EncodingVersion)

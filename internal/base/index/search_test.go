@@ -73,6 +73,14 @@ func TestInvalidArrayFieldsAreRefused(t *testing.T) {
 	}
 }
 
+// The earliest element would delete an object whose others lie in the future.
+func TestExpiryByAnArrayIsRefused(t *testing.T) {
+	definition := &wire.IndexDefinition{Name: "x", Fields: []string{"stops[].due:time"}, ExpireAfterSeconds: new(uint32(0))}
+	if _, failure := newRegistry().CreateIndex(definition, wire.Version3); !strings.Contains(failure.GetMessage(), "without []") {
+		t.Errorf("the failure is %v, expected one that names the array", failure)
+	}
+}
+
 func TestFoldedFieldMatchesValuesPrefixesAndBounds(t *testing.T) {
 	_, x := compileCatalog(&wire.IndexDefinition{Fields: []string{"a:nocase"}, EncodingVersion: strictEncoding})
 	for _, test := range []struct {
