@@ -94,6 +94,7 @@ var quickerTests = map[string]string{
 	"clone_replaces_needed_voter":       "TestStaleCloneDoesNotStopTheOriginal",
 	"barrier_ignores_failover":          "TestSnapshotRespectsRealTimeBetweenClients",
 	"restart_ignores_time_limit":        "TestWatchStaysOrderedAcrossAPowerCut",
+	"relayed_push_overtakes_changes":    "TestRelayedTimesDoNotOvertakeChanges",
 	"barrier_ignores_timeout":           "TestSnapshotRespectsRealTimeBetweenClients",
 }
 

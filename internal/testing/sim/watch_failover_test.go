@@ -28,6 +28,30 @@ func TestWatchesOfToggledObjectsAcrossRepeatedFailovers(t *testing.T) {
 	}.run(t)
 }
 
+// Most session servers share no shard with a leader, so its pushes without changes take another path than those with (H5).
+func TestRelayedTimesDoNotOvertakeChanges(t *testing.T) {
+	t.Parallel()
+	scenario{
+		faults: []string{"slow_link", "pause", "link_reset"},
+		configure: func(c *config) {
+			configureSize(9, 1, 3)(c)
+			c.watcherCount, c.transactionCount, c.limits.WatchBytes, c.maxFaultDuration = 8, 300, 1<<20, 300*time.Millisecond
+			c.newWorkload = func(s *simulation) workload {
+				return &mixedWorkload{simulation: s, Load: mixedload.New(mixedload.Config{
+					Seed: s.random.Uint64(), ShardCount: s.config.shardCount, GetTime: s.getTime, Counters: s.counters, FocusesOnFeature: true,
+				})}
+			}
+		},
+		script: func(s *simulation) {
+			for range 20 { // a retransmission delays one link for longer than a period
+				s.noise.retransmission = 0.02
+				s.runFor(s.config.faultPhase / 20)
+			}
+		},
+		counters: []string{"sim_frames", "sim_relayed_watch_pushes"},
+	}.run(t)
+}
+
 // measureSlowestCommitAfterKill kills the session server of boardCount boards, and commits on a shard that it does not lead.
 func measureSlowestCommitAfterKill(t *testing.T, boardCount int) (slowest time.Duration) {
 	const keysPerBoard = 113
