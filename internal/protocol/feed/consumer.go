@@ -147,6 +147,7 @@ func (c *consumer) settle(request *wire.SettleRequest) (isValid bool) {
 	}
 	if !isRenewal && request.Lease == 0 && c.isPartition() {
 		c.cancelledReceipts = append(c.cancelledReceipts[max(len(c.cancelledReceipts)-cancelledReceiptCount, 0):], request.Receipt)
+		c.offerExpiresAt = 0 // its holder may never report
 	}
 	index := slices.IndexFunc(c.leases, func(l *lease) bool {
 		return l.id == request.Lease || request.Lease == 0 && l.receipt == request.Receipt
