@@ -8,9 +8,12 @@ import (
 )
 
 const (
-	// A server is an outlier while its score exceeds twice that of most peers by outlierMargin. It is slow
-	// once it has been an outlier on slowTickCount more ticks than it has not.
+	// A server is an outlier while its score exceeds twice that of most peers by outlierMargin. It is slow once it has been
+	// an outlier for slowDuration longer than it has not, which outlasts most noise of a shared host. With a score of
+	// severeScore, slowTickCount ticks suffice. As many end the slowness.
 	outlierMargin = 20 * time.Millisecond
+	slowDuration  = 450 * time.Millisecond
+	severeScore   = 200 * time.Millisecond
 	slowTickCount = 20
 	// A quorum need not include its leader, so a sync counts only with the weight 1/syncDivisor.
 	syncDivisor = 8
@@ -52,22 +55,24 @@ func limitStep(duration time.Duration) time.Duration {
 
 // Tracker follows the health of the local server.
 type Tracker struct {
-	updatedAt        time.Duration
-	outlierTickCount int // from 0 to slowTickCount
-	isSlow           bool
-	recovery         recoveryPeriod
+	updatedAt   time.Duration
+	outlierTime time.Duration // from 0 to slowDuration
+	isSlow      bool
+	recovery    recoveryPeriod
 }
 
 // Update is called on each tick. It compares the server's score with those of its live replication peers, which it sorts.
 func (t *Tracker) Update(now, score time.Duration, peerScores []time.Duration) {
-	t.updatedAt = now
-	slices.Sort(peerScores)
-	if len(peerScores) > 0 && IsOutlier(score, peerScores[len(peerScores)/2]) {
-		t.outlierTickCount = min(t.outlierTickCount+1, slowTickCount)
-	} else {
-		t.outlierTickCount = max(t.outlierTickCount-1, 0)
+	const maxStep = slowDuration / slowTickCount
+	step := min(now-t.updatedAt, maxStep)
+	if t.updatedAt = now; t.isSlow || score >= severeScore {
+		step = maxStep
 	}
-	t.isSlow = t.outlierTickCount == slowTickCount || t.isSlow && t.outlierTickCount > 0
+	if slices.Sort(peerScores); len(peerScores) == 0 || !IsOutlier(score, peerScores[len(peerScores)/2]) {
+		step = -step
+	}
+	t.outlierTime = min(max(t.outlierTime+step, 0), slowDuration)
+	t.isSlow = t.outlierTime == slowDuration || t.isSlow && t.outlierTime > 0
 	if t.isSlow {
 		t.recovery.recordStall(now)
 	}

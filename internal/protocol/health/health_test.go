@@ -36,6 +36,8 @@ func TestOnlyALastingOutlierIsSlow(t *testing.T) {
 	}{
 		"slow network":           {conditions{roundTrip: 41 * ms}, conditions{roundTrip: ms}, 500 * ms, true},
 		"slow network, loaded":   {conditions{roundTrip: 55 * ms}, conditions{roundTrip: 15 * ms}, 500 * ms, true},
+		"a burst of noise":       {conditions{roundTrip: 80 * ms}, conditions{roundTrip: ms}, 400 * ms, false},
+		"very slow network":      {conditions{roundTrip: 200 * ms}, conditions{roundTrip: ms}, 200 * ms, true},
 		"every network is slow":  {conditions{roundTrip: 80 * ms}, conditions{roundTrip: 60 * ms}, minute, false},
 		"slow disk":              {conditions{syncLatency: 400 * ms}, conditions{syncLatency: ms}, 500 * ms, true},
 		"every disk is slow":     {conditions{syncLatency: 700 * ms}, conditions{syncLatency: 400 * ms}, minute, false},
