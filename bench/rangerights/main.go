@@ -88,7 +88,7 @@ func (s *samples) print(name string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if slices.Sort(s.values); len(s.values) > 0 {
-		fmt.Printf("%s: %d samples, median %v, p99 %v\n", name, len(s.values),
+		log.Printf("%s: %d samples, median %v, p99 %v\n", name, len(s.values),
 			s.values[len(s.values)/2].Round(10*time.Microsecond), s.values[len(s.values)*99/100].Round(10*time.Microsecond))
 	}
 }
@@ -192,6 +192,7 @@ func run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	log.Printf("loaded %d depots", *depotCount)
 	var openings, delays, queries, reads samples
 	dispatchers := make([]dispatcher, *dispatcherCount)
 	err = runConcurrently(len(dispatchers), func(number int) (err error) {
@@ -207,14 +208,12 @@ func run(ctx context.Context) error {
 		openings.add(time.Since(start))
 		return err
 	})
-	if err == nil {
+	if openings.print("connection and first frame"); err == nil {
 		err = transferShipments(ctx, admin)
 	}
-	if err == nil {
+	if delays.print("from a transfer's start to its frame"); err == nil {
 		err = runConcurrently(len(dispatchers), func(number int) error { return dispatchers[number].checkList(ctx, &queries, &reads) })
 	}
-	openings.print("connection and first frame")
-	delays.print("from a transfer's start to its frame")
 	queries.print("query")
 	reads.print("read by key")
 	return err
