@@ -52,6 +52,12 @@ var quickerTests = map[string]string{
 
 	"forget_without_agreement": "TestConcurrentForgetsLeaveAQuorum",
 
+	"commit_passes_outdated_schemas": "TestSchemasUnderRandomFaults",
+	"batch_hides_invalid_value":      "TestSchemasUnderRandomFaults",
+	"hidden_version_is_validated":    "TestRangeRightsUnderTransfers",
+	"query_returns_hidden_version":   "TestRangeRightsUnderTransfers",
+	"refresh_returns_hidden_version": "TestRangeRightsUnderTransfers",
+
 	"expiry_trusts_its_scan":              "TestExpiryKeepsRenewedObjects",
 	"batch_merges_builders_entries":       "TestUniqueBuildFailsIfItsTransactionsShareABatch",
 	"dropped_index_passes_validation":     "TestDropFailsTheValidationOfAnIndexRead",
