@@ -30,7 +30,8 @@ var (
 	certsDirectory  = flag.String("certs", "certs", "the directory of the cluster's authority")
 	firstDepot      = flag.Int("first-depot", 0, "the first depot, so that several processes can share a cluster")
 	depotCount      = flag.Int("depots", 4000, "the depots of this process")
-	dispatcherCount = flag.Int("dispatchers", 6000, "the sessions, each with one live list")
+	dispatcherCount = flag.Int("dispatchers", 6000, "the live lists")
+	listsPerSession = flag.Int("lists-per-session", 1, "a divisor of -dispatchers; a session's right has the depots of its lists")
 	transferRate    = flag.Int("rate", 200, "transfers per second")
 	duration        = flag.Duration("duration", 10*time.Second, "of the transfers")
 	usesPrefixRight = flag.Bool("prefix-right", false, "give each dispatcher the whole prefix, for comparison")
@@ -40,7 +41,7 @@ const (
 	keyPrefix         = "depots/"
 	indexName         = "depots-board"
 	shipmentsPerDepot = 10
-	concurrency       = 32
+	concurrency       = 64
 )
 
 func buildQuery(depot int) qgraph.Query { return qgraph.Query{Index: indexName, Equal: []any{depot}} }
@@ -195,20 +196,26 @@ func run(ctx context.Context) error {
 	log.Printf("loaded %d depots", *depotCount)
 	var openings, delays, queries, reads samples
 	dispatchers := make([]dispatcher, *dispatcherCount)
-	err = runConcurrently(len(dispatchers), func(number int) (err error) {
-		d, start := &dispatchers[number], time.Now()
-		d.depot = *firstDepot + number%*depotCount
-		rights := auth.Rights{Ranges: []auth.Range{{Prefix: keyPrefix, Where: map[string][]string{"depot": {strconv.Itoa(d.depot)}}}}}
+	err = runConcurrently(len(dispatchers) / *listsPerSession, func(number int) error {
+		sharing, start := dispatchers[number**listsPerSession:][:*listsPerSession], time.Now()
+		var depots []string
+		for i := range sharing {
+			sharing[i].depot = *firstDepot + (number**listsPerSession+i)%*depotCount
+			depots = append(depots, strconv.Itoa(sharing[i].depot))
+		}
+		rights := auth.Rights{Ranges: []auth.Range{{Prefix: keyPrefix, Where: map[string][]string{"depot": depots}}}}
 		if *usesPrefixRight {
 			rights = auth.Rights{Read: []string{keyPrefix}}
 		}
-		if d.Client, err = connect(ctx, config, number, rights); err == nil {
-			err = d.followList(ctx, &delays)
+		client, err := connect(ctx, config, number, rights)
+		for i := 0; i < len(sharing) && err == nil; i, start = i+1, time.Now() {
+			sharing[i].Client = client
+			err = sharing[i].followList(ctx, &delays)
+			openings.add(time.Since(start))
 		}
-		openings.add(time.Since(start))
 		return err
 	})
-	if openings.print("connection and first frame"); err == nil {
+	if openings.print("first frame"); err == nil {
 		err = transferShipments(ctx, admin)
 	}
 	if delays.print("from a transfer's start to its frame"); err == nil {
