@@ -837,7 +837,8 @@ func (x *Write) GetPrevious() *PreviousBody {
 type PreviousBody struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Exists        bool                   `protobuf:"varint,1,opt,name=exists,proto3" json:"exists,omitempty"`
-	Content       []byte                 `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"` // an encoded Content
+	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`         // only in a vote, where a delta of content must follow the key of its base
+	Content       []byte                 `protobuf:"bytes,3,opt,name=content,proto3" json:"content,omitempty"` // an encoded Content
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -877,6 +878,13 @@ func (x *PreviousBody) GetExists() bool {
 		return x.Exists
 	}
 	return false
+}
+
+func (x *PreviousBody) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
 }
 
 func (x *PreviousBody) GetContent() []byte {
@@ -2231,10 +2239,11 @@ const file_qgraph_wire_v1_transaction_proto_rawDesc = "" +
 	"\n" +
 	"relocation\x18\a \x01(\v2\x1a.qgraph.wire.v1.RelocationR\n" +
 	"relocation\x128\n" +
-	"\bprevious\x18\b \x01(\v2\x1c.qgraph.wire.v1.PreviousBodyR\bprevious\"@\n" +
+	"\bprevious\x18\b \x01(\v2\x1c.qgraph.wire.v1.PreviousBodyR\bprevious\"R\n" +
 	"\fPreviousBody\x12\x16\n" +
-	"\x06exists\x18\x01 \x01(\bR\x06exists\x12\x18\n" +
-	"\acontent\x18\x02 \x01(\fR\acontent\"\xa6\x01\n" +
+	"\x06exists\x18\x01 \x01(\bR\x06exists\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
+	"\acontent\x18\x03 \x01(\fR\acontent\"\xa6\x01\n" +
 	"\n" +
 	"Relocation\x12\x1b\n" +
 	"\x06target\x18\x01 \x01(\rH\x00R\x06target\x88\x01\x01\x12\x18\n" +

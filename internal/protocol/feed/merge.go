@@ -117,8 +117,8 @@ func (m *merger) appendChanges(changes []*wire.FeedChange, writes []*wire.Write,
 		}
 		if changes = append(changes, change); m.isComplete {
 			change.Placement = write.Placement
-		} else {
-			change.Previous = write.Previous
+		} else if change.Previous = write.Previous; change.Previous != nil {
+			change.Previous.Key = ""
 		}
 	}
 	for _, add := range adds {

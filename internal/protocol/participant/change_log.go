@@ -36,7 +36,7 @@ func addPreviousValues(r *request) {
 		if write.Previous != nil && write.Relocation == nil {
 			_, objects, _ := r.lockOwner.SplitEntries(r.prepare.Part)
 			replaced := getReplacedBody(objects[i])
-			write.Previous = &wire.PreviousBody{Exists: replaced.Exists, Content: bytes.Clone(replaced.Content)}
+			write.Previous = &wire.PreviousBody{Exists: replaced.Exists, Key: write.Key, Content: bytes.Clone(replaced.Content)}
 		}
 	}
 }

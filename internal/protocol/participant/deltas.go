@@ -82,6 +82,7 @@ func (vl *voteLog) compressVote(entry []byte, v *vote) []byte {
 	for i, write := range v.Part.Writes {
 		if o := objects[i]; isUsableBase(o, write) && o.Data.body.Version > horizon {
 			memory.compressor.ReplaceTarget(write.Content, []byte(o.Key), o.Data.body.Version, o.Data.body.Content)
+			memory.compressor.ReplaceTarget(write.Previous.GetContent(), []byte(o.Key), o.Data.body.Version, o.Data.body.Content)
 		}
 	}
 	compressed, hasDelta := memory.compressor.Finish()

@@ -31,12 +31,15 @@ func startClusterWithConsumer(t *testing.T, isShared bool) *simulation {
 // receivePendingBatch fails if the consumer reports that it has caught up, or leases nothing for a minute.
 func receivePendingBatch(c *client, running *task, lease time.Duration) (page *wire.FeedPage, err error) {
 	feed, deadline := changefeed.Client{Runtime: c}, c.GetMonotonicTime()+time.Minute
+	request := &wire.ReceiveRequest{Consumer: consumerName, LeaseMs: changefeed.ConvertDuration(lease), PartitionCount: 1}
 	for err == nil && page.GetLease() == 0 {
-		if page != nil && !page.HasMore || c.GetMonotonicTime() > deadline {
+		if count := page.GetPartitionCount(); count != 0 {
+			request.Partition, request.PartitionCount = new(feedcursor.FindPartition("truck/1", count)), count
+		} else if page != nil && !page.HasMore || c.GetMonotonicTime() > deadline {
 			return nil, fmt.Errorf("the last page is {%v}, expected a batch", page)
 		}
 		err = feed.OutlastOutages(running, func() (err error) {
-			page, err = feed.ReceiveBatch(running, &wire.ReceiveRequest{Consumer: consumerName, LeaseMs: changefeed.ConvertDuration(lease)})
+			page, err = feed.ReceiveBatch(running, request.CloneVT())
 			return err
 		})
 	}
@@ -49,9 +52,18 @@ func TestConsumerLeaseStaysExclusiveInAFailover(t *testing.T) {
 	for _, test := range []struct {
 		isShared                    bool
 		renewalCount, failoverCount int
-	}{{false, 0, 1}, {true, 0, 1}, {false, 12, 2}, {true, 12, 2}} {
+		partitionCount              uint32
+	}{{false, 0, 1, 0}, {true, 0, 1, 0}, {false, 12, 2, 0}, {true, 12, 2, 0}, {false, 0, 1, 8}, {false, 12, 2, 8}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			s := startClusterWithConsumer(t, test.isShared)
+			if test.partitionCount > 0 {
+				s.runTask(func(c *client, running *task) {
+					put := &wire.PutConsumerRequest{Consumer: &wire.Consumer{Name: consumerName, PartitionCount: test.partitionCount}, Replaces: true}
+					if _, err := (changefeed.Client{Runtime: c}).PutConsumer(running, put); err != nil {
+						t.Error(err)
+					}
+				})
+			}
 			s.mustCommit(t, applyToKeys([]string{"truck/1"}, func(tx *txn.Tx, key string) error { return tx.Put(key, []byte("1")) }))
 			var renewedAt, takenAt time.Duration
 			var activeErr, standbyErr error
