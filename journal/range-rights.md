@@ -43,7 +43,11 @@ same result and so no reason to rerun. A denied run now reruns after any refresh
 Checking each frame for each watcher would parse a body once per dispatcher. The filter is instead a part of the shared query's name, so a body is parsed once per server and set of rights.
 That also lets a traversal drop a truck of another depot, and take it back later, instead of failing.
 
+## Counters
+
+Their versions are independent of the body's, so the first version refused them in transactions. But `qgraph scan` lists each object's counters, and so failed for exactly the query that this was built for.
+The front end now reads the body before a counter and validates it afterwards, and adds the body to a read set that has only counters.
+
 ## Not built
 
-A transaction cannot read the counters of such an object: their versions are independent of the body's, so each read and validation would have to add the body. Live queries have both at one cut.
 Functions and the change feed know only prefixes.

@@ -135,6 +135,18 @@ func (c *depotCluster) testReads(t *testing.T) {
 	if expectDenial(t, foreignErr, "the read of York's shipment"); strings.Replace(fmt.Sprint(absentErr), "/9", "/3", 1) != fmt.Sprint(foreignErr) {
 		t.Errorf("an absent object gives %v, expected the same error as %v", absentErr, foreignErr)
 	}
+	requireNoError(t, c.admin.Update(newStepContext(t), func(tx *qgraph.Tx) error { return tx.Add("shipment/1", "pallets", 17) }))
+	expectText(t, expectSuccess(t, "scan", "--index=board", "--equal=leeds", "--token", c.token, "--address", c.GetAddresses()[0],
+		"--tls-ca", c.GetIssuer().GetTrustPath()), "shipment/1", "pallets", "17", "shipment/2")
+	for _, key := range []string{"shipment/1", "shipment/3"} {
+		err := c.dispatcher.Update(newStepContext(t), func(tx *qgraph.Tx) error {
+			value, err := tx.GetCounter(key, "pallets")
+			return errors.Join(err, tx.Put("note/1", fmt.Append(nil, value)))
+		})
+		if note := getObjects(t, c.admin, "note/1")[0].Value; string(note) != "17" || errors.Is(err, qgraph.ErrPermissionDenied) != (key == "shipment/3") {
+			t.Errorf("the copy of the counter of %s gave %v and the note %s", key, err, note)
+		}
+	}
 	c.putShipment(t, "truck/1", "york") // the dispatcher and the gateway have cached it
 	expectDenial(t, get("shipment/1"), "the traversal to York's truck")
 	requireNoError(t, c.checkHTTPRead(t, 2, c.token, "403 Forbidden"))
@@ -255,7 +267,7 @@ func (c *depotCluster) testRawRequests(t *testing.T) {
 	c.putShipment(t, key, "york")
 	hiddenVersion := getObjects(t, c.admin, key)[0].Version()
 	var first *wire.Response
-	for i, read := range []*wire.Read{{Version: visibleVersion}, {Version: hiddenVersion}, {Version: hiddenVersion + 1}, {Absent: true}, {Version: hiddenVersion}, {Absent: true}} {
+	for i, read := range []*wire.Read{{Version: visibleVersion}, {Version: hiddenVersion}, {Version: hiddenVersion + 1}, {Absent: true}, {Version: hiddenVersion}, {Absent: true}, {Counter: "n", Absent: true}} {
 		if read.Key = key; i == 4 {
 			requireNoError(t, c.admin.Update(newStepContext(t), func(tx *qgraph.Tx) error { return tx.Delete(key) }))
 		}

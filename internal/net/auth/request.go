@@ -28,7 +28,7 @@ func (p *Principal) CheckRequest(request *wire.Request) *wire.Failure {
 	}
 	switch operation := request.Operation.(type) {
 	case *wire.Request_Read:
-		return p.checkRead(operation.Read)
+		return p.checkReadKeys(operation.Read.Keys...)
 	case *wire.Request_Commit:
 		for _, change := range operation.Commit.GroupChanges {
 			if !p.CanWrite(change.Key) {
@@ -123,23 +123,6 @@ func (p *Principal) checkWatch(watch *wire.WatchRequest) *wire.Failure {
 	return p.checkReadKeys(slices.Concat(watch.Keys, watch.Query.GetRoots())...)
 }
 
-func (p *Principal) checkRead(read *wire.ReadRequest) *wire.Failure {
-	for i, counter := range read.Counters {
-		if failure := p.checkItem(read.Keys[i], counter); failure != nil {
-			return failure
-		}
-	}
-	return p.checkReadKeys(read.Keys...)
-}
-
-// checkItem takes an empty counter for the body.
-func (p *Principal) checkItem(key, counter string) *wire.Failure {
-	if counter != "" && !p.CanRead(key) && p.mayRead(key) {
-		return p.deny("read the counters of key %q, which only a range covers: watch them with a live query", key)
-	}
-	return p.checkReadKeys(key)
-}
-
 func (p *Principal) checkParts(parts []*wire.Part) *wire.Failure {
 	// Parts without keys would still be logged. A call right covers only the principal's idempotency keys.
 	isEmpty := func(part *wire.Part) bool { return len(part.GetReads())+len(part.GetWrites()) == 0 }
@@ -148,7 +131,7 @@ func (p *Principal) checkParts(parts []*wire.Part) *wire.Failure {
 	}
 	for _, part := range parts {
 		for _, read := range part.GetReads() {
-			if failure := p.checkItem(read.GetKey(), read.GetCounter()); failure != nil {
+			if failure := p.checkReadKeys(read.GetKey()); failure != nil {
 				return failure
 			}
 		}

@@ -65,15 +65,20 @@ func (rs *readService) guardRequest(op *operation, request *wire.Request, refuse
 	s := op.session
 	if read := request.GetRead(); read != nil && slices.ContainsFunc(read.Keys, s.isConditional) {
 		// It takes no lock, since the object may be another's, and so it gets no prepared write.
-		rs.readConditionally(op, &wire.ReadRequest{Keys: read.Keys, Counters: read.Counters, Locations: read.Locations, SkipsCache: read.SkipsCache}, 1)
+		rs.readConditionally(op, &wire.ReadRequest{Keys: read.Keys, Counters: read.Counters, Locations: read.Locations, SkipsCache: read.SkipsCache})
 		return true
 	}
-	versions := map[string]uint64{} // the highest one that request claims for each conditional key
+	claims := map[string]*claim{}
 	var keys []string
 	for _, part := range slices.Concat(request.GetCommit().GetParts(), request.GetValidate().GetParts()) {
 		for _, read := range part.Reads {
-			if s.isConditionalRead(read) {
-				keys, versions[read.Key] = append(keys, read.Key), max(versions[read.Key], read.Version)
+			if !s.isConditionalRead(read) {
+				continue
+			} else if claims[read.Key] == nil {
+				keys, claims[read.Key], part.Reads = append(keys, read.Key), &claim{part: part}, slices.Clip(part.Reads) // an arena has more after them
+			}
+			if c := claims[read.Key]; read.Counter == "" {
+				c.version, c.hasBody = max(c.version, read.Version), true
 			}
 		}
 	}
@@ -86,57 +91,113 @@ func (rs *readService) guardRequest(op *operation, request *wire.Request, refuse
 			refresh.FollowedKeys, refresh.FollowedLabels = nil, nil // those could be the references of a hidden version
 		}
 	}
-	slices.Sort(keys)
-	rs.checkClaimedVersions(s, slices.Compact(keys), versions, refuse, start)
+	rs.checkClaims(s, keys, claims, refuse, start)
 	return true
 }
 
-// readConditionally answers read, or denies it if an object is hidden. A denial is a read, so it is validated (S8).
-func (rs *readService) readConditionally(op *operation, read *wire.ReadRequest, readCount int) {
+// readConditionally answers read. A counter is visible while its object's body is, so the bodies are read before the
+// counters, and validated after them.
+func (rs *readService) readConditionally(op *operation, read *wire.ReadRequest) {
+	s, bodies := op.session, &wire.ReadRequest{SkipsCache: true}
+	for i, counter := range read.Counters {
+		if counter != "" && s.isConditional(read.Keys[i]) {
+			bodies.Keys = append(bodies.Keys, read.Keys[i])
+		}
+	}
+	if slices.Sort(bodies.Keys); len(bodies.Keys) == 0 {
+		rs.readVisibleBodies(op, read, 1, op.finish)
+		return
+	}
+	bodies.Keys = slices.Compact(bodies.Keys)
+	rs.readVisibleBodies(op, bodies, 1, func(before *wire.Response) {
+		rs.readVisibleBodies(op, read, 1, func(response *wire.Response) {
+			isChecked := map[string]bool{}
+			for _, item := range before.Items {
+				isChecked[item.Key] = true
+			}
+			response.Items = slices.DeleteFunc(response.Items, func(item *wire.Item) bool { // the client asks for those again
+				return item.Counter != "" && s.isConditional(item.Key) && !isChecked[item.Key]
+			})
+			rs.validateItems(s, before.Items, func(failure *wire.Failure) {
+				if failure.GetCode() == wire.Code_CODE_STALE {
+					failure = wire.NewFailure(wire.Code_CODE_RETRY, "an object has changed while its counters were read")
+				}
+				if failure != nil {
+					response = &wire.Response{Failure: failure}
+				}
+				op.finish(response)
+			})
+		})
+	})
+}
+
+// readVisibleBodies passes the response to read to done, unless it finishes op with a failure or because a body is
+// hidden. A denial is a read, so it is validated (S8).
+func (rs *readService) readVisibleBodies(op *operation, read *wire.ReadRequest, readCount int, done func(*wire.Response)) {
 	s := op.session
 	rs.calls.startCalls(s, rs.locator.splitRead(read), !read.SkipsCache, func(response *wire.Response) {
-		position := slices.IndexFunc(response.Items, s.isHidden)
-		if position < 0 {
+		position := slices.IndexFunc(response.Items, func(item *wire.Item) bool { return item.Counter == "" && s.isHidden(item) })
+		if response.Failure != nil {
 			op.finish(response)
 			return
+		} else if position < 0 {
+			done(response)
+			return
 		}
-		hidden, calls := response.Items[position], make([]call, 1)
-		calls[0].request.Shard = wire.DecodeLocation(hidden.Location, rs.locator.getShard(hidden.Key))
-		calls[0].request.Validate = &wire.Part{Reads: []*wire.Read{wire.NewRead(hidden)}}
-		rs.calls.startCalls(s, calls, false, func(validation *wire.Response) {
-			switch isStale := validation.Failure.GetCode() == wire.Code_CODE_STALE; {
+		hidden := response.Items[position]
+		rs.validateItems(s, []*wire.Item{hidden}, func(failure *wire.Failure) {
+			switch isStale := failure.GetCode() == wire.Code_CODE_STALE; {
 			case isStale && readCount < maxDenialReadCount:
-				rs.readConditionally(op, read, readCount+1)
-			case isStale || validation.Failure == nil:
+				rs.readVisibleBodies(op, read, readCount+1, done)
+			case isStale || failure == nil:
 				op.finish(&wire.Response{Failure: wire.NewFailure(wire.Code_CODE_PERMISSION_DENIED,
 					"%q may not read key %q: it is absent, or outside the ranges of the credential", s.principal, hidden.Key)})
 			default:
-				op.finish(&wire.Response{Failure: validation.Failure})
+				op.finish(&wire.Response{Failure: failure})
 			}
 		})
 	})
 }
 
-// checkClaimedVersions calls start unless the object of one of keys is hidden, or has not reached its element of versions.
-// Versions only grow (P4), so no leader can then confirm a guess about a hidden version.
-func (rs *readService) checkClaimedVersions(s *session, keys []string, versions map[string]uint64, refuse func(*wire.Failure), start func()) {
+func (rs *readService) validateItems(s *session, items []*wire.Item, done func(*wire.Failure)) {
+	request := new(wire.ValidateRequest)
+	for _, item := range items {
+		part := wire.OpenPart(&request.Parts, wire.DecodeLocation(item.Location, rs.locator.getShard(item.Key)))
+		part.Reads = append(part.Reads, wire.NewRead(item))
+	}
+	rs.calls.startCalls(s, appendValidationCalls(nil, request), false, func(response *wire.Response) { done(response.Failure) })
+}
+
+// claim is what a read set has of a conditional key.
+type claim struct {
+	part    *wire.Part
+	hasBody bool
+	version uint64 // the highest one of the body
+}
+
+// checkClaims calls start unless the object of one of keys is hidden, or has not reached its claimed version. Versions
+// only grow (P4), so no leader can then confirm a guess about a hidden version. A read of only counters gets that of the body.
+func (rs *readService) checkClaims(s *session, keys []string, claims map[string]*claim, refuse func(*wire.Failure), start func()) {
 	read := &wire.ReadRequest{Keys: keys[:min(len(keys), keyspace.MaxKeysPerRead)], SkipsCache: true}
 	rs.calls.startCalls(s, rs.locator.splitRead(read), false, func(response *wire.Response) {
 		var staleKeys []string
 		for _, item := range response.Items {
-			if s.isHidden(item) || item.Version < versions[item.Key] {
+			switch c := claims[item.Key]; {
+			case c == nil:
+			case s.isHidden(item) || item.Version < c.version:
 				staleKeys = append(staleKeys, item.Key)
+			case !c.hasBody:
+				c.part.Reads = append(c.part.Reads, wire.NewRead(item))
 			}
-			delete(versions, item.Key)
+			delete(claims, item.Key)
 		}
 		switch {
 		case response.Failure != nil:
 			refuse(response.Failure)
 		case len(staleKeys) > 0:
 			refuse(newStaleFailure(staleKeys))
-		case len(versions) > 0:
-			isChecked := func(key string) bool { _, isPending := versions[key]; return !isPending }
-			rs.checkClaimedVersions(s, slices.DeleteFunc(slices.Clone(keys), isChecked), versions, refuse, start)
+		case len(claims) > 0:
+			rs.checkClaims(s, slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return claims[key] == nil }), claims, refuse, start)
 		default:
 			start()
 		}
@@ -190,7 +251,7 @@ func (s *session) hideObjects(response *wire.Response) {
 			staleKeys = append(staleKeys, redirect.Read.Key)
 		}
 	}
-	if len(staleKeys) > 0 {
+	if len(staleKeys) > 0 || s.isConditional(failure.Key) { // that names a changed counter
 		response.Failure = newStaleFailure(append(staleKeys, failure.StaleKeys...))
 		response.Failure.Items = items
 	}

@@ -96,6 +96,7 @@ var Bugs = []Bug{
 	{"commit_passes_outdated_schemas", "protocol/frontend/schemas.go", "return op.schemasVersion != cs", "return false && op.schemasVersion != cs"},
 	{"batch_hides_invalid_value", "base/schema/set.go", "failure != nil || err != nil {\n\t\t\tbreak", "true {\n\t\t\tbreak"},
 	{"hidden_version_is_validated", "protocol/frontend/range_rights.go", "s.isHidden(item) || item.Version <", "item.Version <"},
+	{"hidden_counter_is_returned", "protocol/frontend/range_rights.go", "if failure != nil {\n\t\t\t\t\tresponse =", "if false {\n\t\t\t\t\tresponse ="},
 	{"query_returns_hidden_version", "protocol/frontend/range_rights.go", "if response.Query != nil {", "if false {"},
 	{"refresh_returns_hidden_version", "protocol/frontend/range_rights.go", "if s.ranges == nil || !slices", "if true || !slices"},
 	{"shard_accepts_newer_catalog", "protocol/participant/catalog.go", "CatalogVersion == ic.loggedCatalog", "CatalogVersion >= ic.loggedCatalog"},

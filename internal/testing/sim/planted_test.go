@@ -55,6 +55,7 @@ var quickerTests = map[string]string{
 	"commit_passes_outdated_schemas": "TestSchemasUnderRandomFaults",
 	"batch_hides_invalid_value":      "TestSchemasUnderRandomFaults",
 	"hidden_version_is_validated":    "TestRangeRightsUnderTransfers",
+	"hidden_counter_is_returned":     "TestRangeRightsUnderTransfers",
 	"query_returns_hidden_version":   "TestRangeRightsUnderTransfers",
 	"refresh_returns_hidden_version": "TestRangeRightsUnderTransfers",
 

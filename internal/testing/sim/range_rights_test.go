@@ -42,10 +42,13 @@ func (s *simulation) startTransfers() *transferLoad {
 func (l *transferLoad) transferObject(c *client, t *task) error {
 	key, value := drawElement(l.random, conditionalKeys...), drawElement(l.random, rangeValue, rangeValue, `{"depot":"`+forbiddenValue+`"}`, "")
 	err := c.engine.Run(t, txn.Options{}, func(tx *txn.Tx) error {
-		if value == "" {
-			return tx.Delete(key)
+		if err := tx.Delete(key); err != nil || value == "" {
+			return err
 		}
 		err := tx.Put(key, []byte(value), txn.Ref{Label: "x", Key: drawElement(l.random, conditionalKeys...)})
+		if value != rangeValue { // the counter is nonzero exactly while the object is hidden
+			err = errors.Join(err, tx.Add(key, "n", 1))
+		}
 		if key == conditionalKeys[0] {
 			err = errors.Join(err, tx.SetGroup(key, drawElement(l.random, "group", "other")))
 		}
@@ -74,7 +77,7 @@ func (l *transferLoad) checkResponse(request *wire.Request, response *wire.Respo
 		l.failf("the response to %v has a hidden value: %v", request, response)
 	}
 	for _, item := range slices.Concat(response.Items, response.Referents, response.Failure.GetItems()) {
-		if slices.Contains(conditionalKeys, item.Key) && wire.FindValue(item.Content) != rangeValue {
+		if item.CounterValue != 0 || item.Counter == "" && slices.Contains(conditionalKeys, item.Key) && wire.FindValue(item.Content) != rangeValue {
 			l.failf("the response to %v has a hidden state: %v", request, response)
 		} else if slices.Contains(conditionalKeys, item.Key) {
 			l.counters["sim_range_items"]++
@@ -96,7 +99,9 @@ func (l *transferLoad) drawRequest() *wire.Request {
 	if !keyspace.IsMovable(read.Key) || l.random.drawBool(0.5) {
 		part.Shard = keyspace.FindShard(read.Key, uint32(l.config.shardCount))
 	}
-	switch l.random.IntN(5) {
+	switch l.random.IntN(6) {
+	case 3:
+		return &wire.Request{Operation: &wire.Request_Read{Read: &wire.ReadRequest{Keys: []string{read.Key}, Counters: []string{"n"}}}}
 	case 0:
 		return &wire.Request{Operation: &wire.Request_Query{Query: &wire.QueryRequest{Query: query, PrefersAtomic: l.random.drawBool(0.5)}}}
 	case 1:
@@ -115,7 +120,10 @@ func (l *transferLoad) readRange(c *client, t *task) {
 	l.checkClientError(c.engine.Run(t, options, func(tx *txn.Tx) error {
 		page, err := tx.Query(query)
 		if err == nil {
-			_, err = tx.GetMany(page.Keys...)
+			_, err = tx.GetMany(page.Keys[min(len(page.Keys), 1):]...)
+		}
+		if err == nil && len(page.Keys) > 0 {
+			_, err = tx.GetCounter(page.Keys[0], "n")
 		}
 		if err == nil && !options.ReadOnly {
 			err = tx.Put(permittedKeys[0], nil)
