@@ -1,5 +1,7 @@
 # Continuous backup
 
+[A parallel backup](parallel-backup.md) has since replaced the single reader, and the passes over the archive.
+
 ## Problem
 
 A bad deployment could not be undone, and a lost site lost everything since the last full backup.

@@ -75,8 +75,8 @@ type queuedObject struct {
 	sizeBytes int32  // with the overheads
 	shard     uint32 // whose leader gets a batch that starts with the object
 	kind      rowKind
-	// isUpdate expects the object on shard, and gives it exactly its placement, if it has one.
-	isUpdate bool
+	// isUpdate expects the object on shard, and gives it exactly its placement, if it has one and hasPlacement is not set.
+	isUpdate, hasPlacement bool
 }
 
 func sumObjectSizes(objects []queuedObject) (sizeBytes int) {
@@ -107,8 +107,9 @@ func (o queuedObject) write(tx *txn.Tx, groupChanges map[string]*wire.GroupChang
 	}
 	// An automatic group replaces none that the object has, or that an earlier row has set or removed.
 	if placement := object.Placement; o.isUpdate && placement != nil {
-		txn.ExpectLocation(tx, object.Key, o.shard)
-		groupChanges[object.Key] = &wire.GroupChange{Key: object.Key, Group: placement.Group, IsDeclared: placement.IsDeclared, IsExact: true}
+		if txn.ExpectLocation(tx, object.Key, o.shard); !o.hasPlacement {
+			groupChanges[object.Key] = &wire.GroupChange{Key: object.Key, Group: placement.Group, IsDeclared: placement.IsDeclared, IsExact: true}
+		}
 	} else if placement.GetGroup() != 0 && (placement.IsDeclared || setsAutomaticGroup && groupChanges[object.Key] == nil) {
 		groupChanges[object.Key] = &wire.GroupChange{
 			Key: object.Key, Group: placement.Group, IsDeclared: placement.IsDeclared, IsInitial: !placement.IsDeclared,

@@ -15,6 +15,8 @@ type Update struct {
 	*wire.SnapshotObject
 	// If ReplacesCounters is set, Counters are all the object's counters. Otherwise it keeps those it has.
 	ReplacesCounters bool
+	// HasPlacement promises that the stored object has Placement already, which makes the write cheaper.
+	HasPlacement bool
 	// IsDeleted deletes the object, with its counters and its group. Only Key applies.
 	IsDeleted bool
 }
@@ -42,7 +44,7 @@ func WriteUpdates(ctx context.Context, connected *session.Session, options txn.O
 	l.CheckBatch = checkBatch
 	for _, update := range updates {
 		row := l.encodeRow(update.SnapshotObject, Object{ReplacesCounters: update.ReplacesCounters, IsDeleted: update.IsDeleted}.getKind())
-		if row.isUpdate = true; !l.batcher.AddAt(update.Key, row.shard, row, int(row.sizeBytes)) {
+		if row.isUpdate, row.hasPlacement = true, update.HasPlacement; !l.batcher.AddAt(update.Key, row.shard, row, int(row.sizeBytes)) {
 			break
 		}
 	}

@@ -107,7 +107,7 @@ func (a *Applier) buildUpdates(ctx context.Context, sums []*wire.FeedChange) ([]
 		if sum.IsDeleted && object.Placement == nil && keyspace.IsMovable(sum.Key) { // the deletion has ended its group
 			object.Placement = new(wire.Placement)
 		}
-		updates[i] = bulk.Update{SnapshotObject: object, ReplacesCounters: sum.IsDeleted || needsRead(sum)}
+		updates[i] = bulk.Update{SnapshotObject: object, ReplacesCounters: sum.IsDeleted || needsRead(sum), HasPlacement: sum.KeepsPlacement || !sum.IsMoved}
 	}
 	return updates, nil
 }
@@ -140,6 +140,7 @@ func (a *Applier) recreateObjects(ctx context.Context, updates []bulk.Update, re
 		if !update.ReplacesCounters {
 			update.Counters, update.ReplacesCounters = stored[update.Key].GetCounters(), true
 		}
+		update.HasPlacement = false
 		creations = append(creations, update)
 		deletions = append(deletions, bulk.Update{SnapshotObject: &wire.SnapshotObject{Key: update.Key}, IsDeleted: true})
 	}

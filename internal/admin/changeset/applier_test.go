@@ -116,6 +116,8 @@ func (s *source) changeTruck(tx *txn.Tx, operation int, key, otherKey string) er
 		return tx.Delete(key)
 	case operation == 2:
 		return errors.Join(tx.Delete(key), tx.Put(key, newValue), tx.Add(key, "loads", 1))
+	case operation == 3 && s.plateCount%2 == 0:
+		return errors.Join(tx.Put(key, newValue), tx.SetGroup(key, "hull"))
 	case operation == 3:
 		return tx.SetGroup(key, []string{"", "leeds", "york"}[s.plateCount%3])
 	case operation == 4:

@@ -82,6 +82,7 @@ func addChange(sum, change *wire.FeedChange) {
 		sum.IsWritten, sum.Content = true, append(sum.Content[:0], change.Content...)
 	}
 	if change.IsWritten || change.IsMoved {
+		sum.KeepsPlacement = change.KeepsPlacement && !sum.IsDeleted && (sum.KeepsPlacement || !sum.IsMoved)
 		sum.IsMoved, sum.Placement = true, append(sum.Placement[:0], change.Placement...)
 	}
 	for _, add := range change.Adds {

@@ -1280,10 +1280,11 @@ type FeedChange struct {
 	Adds      []*CounterDelta        `protobuf:"bytes,6,rep,name=adds,proto3" json:"adds,omitempty"`         // ascending by counter
 	Previous  *PreviousBody          `protobuf:"bytes,9,opt,name=previous,proto3" json:"previous,omitempty"` // if is_deleted or is_written, and the retention keeps it; never with is_complete
 	// Only with ReadFeedRequest.is_complete:
-	Placement     []byte `protobuf:"bytes,7,opt,name=placement,proto3" json:"placement,omitempty"`             // if is_written or is_moved: an encoded Placement
-	IsMoved       bool   `protobuf:"varint,8,opt,name=is_moved,json=isMoved,proto3" json:"is_moved,omitempty"` // only placement has changed
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Placement      []byte `protobuf:"bytes,7,opt,name=placement,proto3" json:"placement,omitempty"`                                   // if is_written or is_moved: an encoded Placement
+	IsMoved        bool   `protobuf:"varint,8,opt,name=is_moved,json=isMoved,proto3" json:"is_moved,omitempty"`                       // only placement has changed
+	KeepsPlacement bool   `protobuf:"varint,10,opt,name=keeps_placement,json=keepsPlacement,proto3" json:"keeps_placement,omitempty"` // placement is not empty, and the object had it before
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FeedChange) Reset() {
@@ -1375,6 +1376,13 @@ func (x *FeedChange) GetPlacement() []byte {
 func (x *FeedChange) GetIsMoved() bool {
 	if x != nil {
 		return x.IsMoved
+	}
+	return false
+}
+
+func (x *FeedChange) GetKeepsPlacement() bool {
+	if x != nil {
+		return x.KeepsPlacement
 	}
 	return false
 }
@@ -1622,7 +1630,7 @@ const file_qgraph_wire_v1_feed_proto_rawDesc = "" +
 	"\achanges\x18\x04 \x03(\v2\x1a.qgraph.wire.v1.FeedChangeR\achanges\x12\x1e\n" +
 	"\n" +
 	"annotation\x18\x05 \x01(\tR\n" +
-	"annotation\"\xb5\x02\n" +
+	"annotation\"\xde\x02\n" +
 	"\n" +
 	"FeedChange\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
@@ -1635,7 +1643,9 @@ const file_qgraph_wire_v1_feed_proto_rawDesc = "" +
 	"\x04adds\x18\x06 \x03(\v2\x1c.qgraph.wire.v1.CounterDeltaR\x04adds\x128\n" +
 	"\bprevious\x18\t \x01(\v2\x1c.qgraph.wire.v1.PreviousBodyR\bprevious\x12\x1c\n" +
 	"\tplacement\x18\a \x01(\fR\tplacement\x12\x19\n" +
-	"\bis_moved\x18\b \x01(\bR\aisMoved\">\n" +
+	"\bis_moved\x18\b \x01(\bR\aisMoved\x12'\n" +
+	"\x0fkeeps_placement\x18\n" +
+	" \x01(\bR\x0ekeepsPlacement\">\n" +
 	"\fCounterDelta\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\tR\acounter\x12\x14\n" +
 	"\x05delta\x18\x02 \x01(\x12R\x05delta\"\xd5\x01\n" +

@@ -116,7 +116,7 @@ func (m *merger) appendChanges(changes []*wire.FeedChange, writes []*wire.Write,
 			change.IsWritten, change.Content, change.Version = true, write.Content, version
 		}
 		if changes = append(changes, change); m.isComplete {
-			change.Placement = write.Placement
+			change.Placement, change.KeepsPlacement = write.Placement, len(write.Placement) > 0 && relocation == nil
 		} else if change.Previous = write.Previous; change.Previous != nil {
 			change.Previous.Key = ""
 		}
