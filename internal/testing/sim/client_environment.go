@@ -41,8 +41,10 @@ func (c *client) resolveAddress(address string) *server {
 	if index := slices.Index(c.proxyAddresses, address); index >= 0 {
 		return c.sessionServers[index%len(c.sessionServers)]
 	}
+	var id uint32
+	_, _ = fmt.Sscanf(address, "address%d", &id) // the address of a server that has joined leaves it 0
 	for _, v := range s.servers {
-		if s.layout.FindServer(v.id).GetAddress() == address || formatAddress(v.id) == address {
+		if s.layout.FindServer(v.id).GetAddress() == address || v.id == id {
 			return v
 		}
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -18,12 +19,15 @@ func (l *uniformLoad) takeP99(t *testing.T, phase string) time.Duration {
 	return getQuantile(990)
 }
 
+// With -size-servers, the cluster grows to that many.
 func TestGrowthFromFiveToFiftyServersAtMostDoublesTheP99(t *testing.T) {
 	t.Parallel()
-	const commitRate, finalCount, maxGrowthDuration = 600, 50, time.Minute
+	const commitRate = 600
+	finalCount := cmp.Or(*sizeServers, 50)
+	maxGrowthDuration := time.Duration(finalCount) * 2 * time.Second
 	shardCount := 128
 	if *isLong {
-		shardCount = 1024
+		shardCount = *sizeShards
 	}
 	c := newSizedCluster(5, shardCount)
 	defer c.stopTasks()
@@ -47,6 +51,9 @@ func TestGrowthFromFiveToFiftyServersAtMostDoublesTheP99(t *testing.T) {
 	for err := c.checkRebalanced(); err != nil; err = c.checkRebalanced() {
 		if c.runLong(250 * time.Millisecond); c.now-start > maxGrowthDuration {
 			t.Fatalf("the growth takes more than %v: %v", maxGrowthDuration, err)
+		}
+		if *isLong {
+			t.Logf("%v, %d servers: %v", c.now-start, len(c.servers), err)
 		}
 		if index := slices.IndexFunc(c.layout.Servers, (*wire.ServerInfo).GetLost); index >= 0 {
 			t.Fatalf("server %v is being replaced", c.layout.Servers[index])
