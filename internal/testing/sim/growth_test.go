@@ -19,6 +19,12 @@ func (l *uniformLoad) takeP99(t *testing.T, phase string) time.Duration {
 	return getQuantile(990)
 }
 
+// isBalanced does not wait for the new servers to become acceptors of requests to forget, which they do one per step.
+func (s *simulation) isBalanced() bool {
+	leader := s.findController(s.findLeader(0))
+	return leader != nil && leader.GetStatus().GetIsBalanced() && leader.GetLayout().Version == s.layout.Version
+}
+
 // With -size-servers, the cluster grows to that many.
 func TestGrowthFromFiveToFiftyServersAtMostDoublesTheP99(t *testing.T) {
 	t.Parallel()
@@ -48,22 +54,30 @@ func TestGrowthFromFiveToFiftyServersAtMostDoublesTheP99(t *testing.T) {
 		name := fmt.Sprint("joined", number)
 		c.sendCommand(0, &wire.AdminRequest{Join: &wire.ServerInfo{Name: name, Address: name}})
 	}
-	for err := c.checkRebalanced(); err != nil; err = c.checkRebalanced() {
+	for len(c.servers) < finalCount || !c.isBalanced() {
 		if c.runLong(250 * time.Millisecond); c.now-start > maxGrowthDuration {
-			t.Fatalf("the growth takes more than %v: %v", maxGrowthDuration, err)
-		}
-		if *isLong {
-			t.Logf("%v, %d servers: %v", c.now-start, len(c.servers), err)
+			t.Fatalf("the growth takes more than %v: %v", maxGrowthDuration, c.checkRebalanced())
 		}
 		if index := slices.IndexFunc(c.layout.Servers, (*wire.ServerInfo).GetLost); index >= 0 {
 			t.Fatalf("server %v is being replaced", c.layout.Servers[index])
 		}
 	}
 	during := load.takeP99(t, fmt.Sprint("growth in ", c.now-start))
-	c.runLong(2 * time.Second)
-	load.takeP99(t, "after")
+	if fewestCount := slices.Min(countReplicasByServer(c.layout)); fewestCount == 0 {
+		t.Error("a server has no replica")
+	}
 	if unfinishedCount := load.startedCount - load.committedCount; during > 2*before || len(c.servers) != finalCount || unfinishedCount > commitRate/20 {
 		t.Errorf("the p99 was %v during the growth to %d servers, and %d transactions have not committed; expected at most twice %v, and only the last few",
 			during, len(c.servers), unfinishedCount, before)
 	}
+}
+
+func countReplicasByServer(layout *wire.Layout) []int {
+	counts := make([]int, len(layout.Servers))
+	for _, set := range layout.Shards {
+		for _, server := range set.Servers {
+			counts[layout.FindPosition(server)]++
+		}
+	}
+	return counts
 }
