@@ -32,3 +32,17 @@ up to 100, so the times are rough. The first row is `go test ./internal/server -
 
 With 64 MiB, a server that only took the writes and sent transfers peaked at 91 MiB too. Wrong guess: that suspicions of the throttled server
 would restart the four large transfers on 141b739. That run showed no restart. A suspicion now only pauses a transfer, for up to 5 s.
+
+## Four writes at once
+
+One write at a time left a receiver waiting for the compression and the three syncs of each batch. It now writes the batches of up to four transfers at once, within the same buffer, and both ends allocate items in slabs.
+The two changes were measured together. One of five servers with `--cpus 4` was emptied, and received 672 MB in 2.77 million objects, without other load. The servers shared eight cores, and the versions alternated.
+
+| `--memory` | version | ready after, s | receiver's peak memory, MiB |
+|---|---|--:|--:|
+| 256MiB | before | 6.7, 7.2, 6.5 | 186 |
+| | now | 3.7, 3.0, 3.4 | 215 |
+| 1GiB | before | 5.0, 5.5 | 413 |
+| | now | 2.5, 3.0 | 471 |
+
+The receiver now uses about 2.5 of its 4 threads, and each sender a third of one. So more sources than a ring's four would not help. Sending tables instead of items would spare the receiver's CPU, but a table also has other shards' keys and deleted versions.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -63,7 +64,9 @@ func TestElectionWaitsForTheSlowDiskThatItsQuorumNeeds(t *testing.T) {
 // With the simulator's small limits, the slow server also lacks entries that the others have dropped.
 func TestElectionSucceedsWhenItsQuorumNeedsASlowDisk(t *testing.T) {
 	t.Parallel()
-	for name, outage := range slowDiskOutages {
-		t.Run(name, func(t *testing.T) { knownbug.ExpectFailure(t, outage.findLeaderlessShard(t, configureSize(5, 2, 16))) })
+	var violations []error // it depends on the schedule which of the outages has one
+	for _, outage := range slowDiskOutages {
+		violations = append(violations, outage.findLeaderlessShard(t, configureSize(5, 2, 16)))
 	}
+	knownbug.ExpectFailure(t, errors.Join(violations...))
 }
