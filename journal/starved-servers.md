@@ -15,6 +15,6 @@ if that process has run for a tenth of the delay. A server that answers polls bu
 | No replacement while several servers are degraded | Three slow disks among 1,000 servers would stop all repairs. |
 
 **What remains.** In two repetitions, two servers and one were still marked as lost. In the second, that server had answered nobody for over 9 s, which no rule can tell from a hung process. The default delay is ten minutes.
-One more case was fixed afterwards: a server whose last report had shown it catching up counted as stalled while its polls failed. Fifty servers on three cores still do not finish growing within 90 s, and most shards are unavailable at times.
+One more case was fixed afterwards: a server whose last report had shown it catching up counted as stalled while its polls failed. A third repetition then marked none. Fifty servers on three cores still do not finish growing within 90 s, and most shards are unavailable at times.
 
 **Tests.** `TestServerThatAnswersOnlyItsPeersIsNotReplaced` and the two after it.
