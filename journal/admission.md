@@ -75,10 +75,21 @@ In the simulator, with a capacity of 4,000 a second:
 | 20,000 at once, and one of three servers dies | 300 | 1,624 commits; the others refused, with a p99 of 300 ms; no unknown outcome |
 | The same, and two die | 300 | 899 commits; 18,393 refusals; 625 unknown outcomes and 83 other errors |
 
+## Defaults
+
+A third of the timeout refused bursts that b69ded6 had served, and a lasting overload's first refusals took that third. Now a waiter stays for three quarters of its timeout, and an arrival is refused at once if the
+queue's measured rate predicts over half. A client returns at most 100,000 refusals a second, because 20,000 workers that retried at once had used the CPU that its commits needed.
+
+| attempt | result |
+|---|---|
+| Predicting in the servers' queues too | Closed loops were refused. |
+| Measuring the rate over 250 or 500 ms | The same. |
+
+So with hundreds of small clients, which queue in the servers, 84 of 16,000 refusals still took 2.3 s in the simulator.
+
 ## Open
 
 - Calls have no limit in their client. At 7.5 times the capacity, with 16 KiB writes, their refusals take up to 0.5 s in the first half second, although the worker's queue holds them for 25 ms. The
   likely cause is the round trip through event loops that are then slow.
-- A pool that keeps the default, waits longer than it, and retries at once spends its CPU on refusals. With 20,000 workers on a starved machine, the commits of 5 s once fell from 46,011 to 1,080.
 - A client still obeys the lowest grant of all servers, and not that of its first key's leader, which it cannot know before the function runs.
 - Requests that wait for a leader share one budget, not one per shard. Its excess is retried, not refused.

@@ -44,6 +44,17 @@ in the history, so those are judged from the journal.
 | Seven end-to-end tests of calls (new) | The deployment in their set-up may take 5 minutes instead of 1. | Compiling the module outlasted a minute on starved cores. No fault is active then, and the assertions are the same. |
 | The tests of the throttles, load shedding, the lag detector, the pacer and the core monitor; `spec/read` and `spec/snapshot`; the planted bugs `atomic_read_*` and three `snapshot_*` | Deleted with their mechanisms. | The successors have their own: the tests of `scheduler` and `health`, `spec/view` and `spec/history`, and the planted bugs `copy_*`, `barrier_*` and `snapshot_ignores_cut`. Their coverage was not compared rule by rule. |
 
+## Eased later
+
+Changes to the timing of unrelated messages made the first three fail with seed 1.
+
+| test | change | why |
+|---|---|---|
+| `TestHotDepotsMissNothingAfterALoad`, without references (new) | The p99 may be 350 ms instead of 250. It still allows no error. | Of 20 seeds, 4 exceeded 250 ms at a4fa4e81 (166 to 330), and 5 afterwards (157 to 317). |
+| `TestLeadershipStaysWhenEveryDiskIsVerySlow` | Its log, cache and change buffers are those of a 64 MiB server, not of a few KiB. | With those, 3 of 40 seeds were refused as overloaded at a4fa4e81. Now 80 of 80 pass. |
+| `TestElectionSucceedsWhenItsQuorumNeedsASlowDisk` (new) | Its two outages share one expected failure. | One of them passes with some seeds. |
+| `TestLastingOverloadWithLongTimeoutsIsRefusedByDefault` (new) | It became `TestLastingOverloadIsRefusedByDefaultFromHalfOfTheTimeout`. | The default now [serves a burst that fits its timeout](admission.md#defaults), so a long timeout allows a long queue. |
+
 ## Strict versions that were added
 
 The eased tests stay, and these make their original demands.

@@ -8,5 +8,6 @@
 - **Wrong guess.** The other estimate, from `memberTime`, was below 0.5 s in all 25 refusals that were sampled.
 - **Failed attempts.** With 150 simulated workers, 240 updates were refused before. A factor of 2 left 93, and 1.5 leaves 1. A factor of 1 left none, but then the refusals of a real overload took 288 of 300 ms.
   With the bound always on, an independent test of a lasting overload had over 2,000 late refusals in 10 s. One run each then had 586 without the bound, 2,331 with it, and 532 with the final rule.
-- **Open.** Once some waits exceed half of the timeout, a few updates are still refused. On real servers and a loaded machine, with a p99 of about 0.6 s in 1 s, two runs had 1 and 73 refusals, against 87 and 156 before.
-- **Tests.** `TestWorkersOnTwoOfFourObjectsAreNotRefused`, with 28 refusals before the fix, and `TestLastingOverloadOfTwoOfEightObjectsIsRefusedEarly`. `TestWorkersThatWaitHalfTheirTimeoutAreNotRefused` is expected to fail.
+- **Second fix.** Once some waits exceeded half of the timeout, a few updates were still refused. The rate now ignores the queue's stalls, and 12 of 12 seeds refuse nothing. Estimating the growth of
+  batches, and ignoring only the longest gap, did not help. Real servers had 1 and 73 refusals in two runs before this fix, and were not measured with it.
+- **Tests.** `TestWorkersOnTwoOfFourObjectsAreNotRefused`, with 28 refusals before the fix, and `TestLastingOverloadOfTwoOfEightObjectsIsRefusedEarly`. `TestWorkersThatWaitHalfTheirTimeoutAreNotRefused` covers the second fix.

@@ -39,8 +39,15 @@ b69ded6 missed 18% in its first minute and 15% with dispatchers, on other machin
 
 - **The slow servers were really slow.** Their score was mostly the round trip to their nearest peer, 25 to 65 ms, and seven machines had most of the reports without a fault. Each was slow again seconds after it had
   taken its shards back. So the detector is right, and the return is too eager: it waits 3 s at first, and only 1 s after a stall that the peers took for a failure.
-  Next: count such a stall like slowness, and return later to a server that has been replaced twice.
 - **Nearly all misses of plain code are on hot depots,** as refusals. With 64 writers and a round trip R, the hottest depot delays each by 64 (R - 2.25 ms), and R was several times its idle value.
 - **Packets are the cause of that.** 15.6 of the 20.5 frames are between servers, of which replication needs about 5.5. By arithmetic, the leaders' periodic pushes of times to 119 session servers are about 5 more, and pings 1 to 5.
-  Next: count frames by cause, and let a watcher use the server that leads its objects.
+  [A count](frames-of-watches.md) confirmed the first.
 - **The dispatchers' run had a wrong workload, as b69ded6's had.** Every driver watched the same first 937 depots, so those got the whole peak, with 32 watchers each. The parts now watch different depots, and share only the hot ones.
+
+## Probation, and bursts of noise
+
+A leader returns shards to a server 1 s after its first failure, 30 s after its second, and then twice as late each time, up to 4 minutes. A server on probation still replaces a failed leader, so no failover waits for it.
+In the simulator, a server that stalls repeatedly caused 23 elections for its 7 shards instead of 112. On 120 machines, runs without a fault had 51 to 81 instead of 328, on other hosts, and all followed reports of slowness.
+
+By the servers' logs, about 70% of those episodes were shorter than 450 ms. So an outlier is now slow only after that time, or after 200 ms if its score is 200 ms or more. One second was tried, and failed the tests that
+allow a really slow leader 500 ms. Silent servers are replaced as soon as before.

@@ -44,7 +44,7 @@ continues across a failover, but one that its reader opens again starts with all
 - A client's copies may be newer than its new server's clock, so the request carries the client's time (H3).
 - Changes of a key that awaits its answer were dropped. With answers for keys with a tag, that would have robbed a prefix of them.
 
-## A kill on real processes is still expensive
+## A kill on real processes was still expensive
 
 The reloads were expected to be most of a failover's cost. With declared groups and small objects they were not. These runs kill two of five servers under
 `bench regional --groups --hot-uniform --rate 2000 --watchers 3000`, with 8 cores for the servers and 4 for the driver. Each pair alternated twice; the second pair has a later parent.
@@ -57,10 +57,15 @@ The reloads were expected to be most of a failover's cost. With declared groups 
 | and less polling of watchers that wait for versions or a leader | 578, 524 | 680, 618 |
 
 So boards recover sooner, and commits suffer somewhat more in that second. A profile shows the three event loops saturated. Before the last step, 22% of their time served waiting watchers, and about 34% handled subscriptions, their
-answers and their pushes: 1,200 clients subscribe to 113 keys each, first on the directory shard and then on the group's. Nothing paces subscriptions, as slots pace loads. That, and a location with each held object, are the next steps.
+answers and their pushes: 1,200 clients subscribe to 113 keys each, first on the directory shard and then on the group's. Nothing paced subscriptions, as slots pace loads.
 
 With 8,000 watchers and one kill, the run misses about a quarter of its deadlines, before and after. The driver's 4 cores are saturated then, a seventh of them by dials that go on for seconds, and the servers use a core each.
 The reproduction with 20,000 clients still fails, but it ran only on cores with a load of 40 to 120, where writes stalled before its fault, with and without this change.
+
+## Pacing subscriptions
+
+A session server now subscribes to 512 keys or prefixes per tick, and a leader answers as many. In the simulator, a commit during the resubscription of 200 boards takes 38 ms, against 14 with one board.
+On five processes with 5,000 watchers, of which two servers were killed, one run each had 9,688 misses before and none after.
 
 ## Visibility
 
@@ -79,13 +84,6 @@ the reassignments' p99 was 15 and 28 ms before, and 33 and 30 ms after, on a bus
 Nothing was measured on 120 machines, where the p99 was 344 to 549 ms before.
 
 Pushing from the callback of the last closed time would save a tick. It was not done: changes that an executor has decided may still be queued then, with their locks already released.
-
-## Next: bare times on 120 machines
-
-Each leader still pushes a time to each session server 20 times a second, about 5 frames per commit at the peak. A leader could omit a push without changes, and a session server
-ask for the time when a change waits for it. That costs a watcher of several leaders a round trip and a tick, about 15 ms, which the 100 ms do not have. Better: the subscription says whether any
-watcher of that shard also has another leader. If none has, which placement makes the usual case, the leader pushes only in a period that has a change or a new subscription, the one after it, and twice a second
-for the stall check. `pushPingTimeout` must then follow that rate.
 
 ## Two known issues that ended
 

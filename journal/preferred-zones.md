@@ -1,0 +1,15 @@
+# Leaders in a preferred zone
+
+**Problem.** With zones 30 to 70 ms apart, leaders, coordinators and session servers were spread over all of them, so a commit crossed zones several times. And a server alone in its zone took its distance for slowness.
+
+| question | decision | alternative, and why not |
+|---|---|---|
+| Who chooses the zone? | The operator, with an ordered list in the layout | Following each shard's clients would move leaders with the load, and a commit on two shards would still cross zones. |
+| How do leaders get there? | The list orders each replica set, so the existing return of leadership moves them | No data has to move, since every zone has replicas. |
+| Which server does a client use? | One in the first working zone | The nearest by measurement helps only if it is also near the leaders. |
+| What counts as slow between zones? | The excess over the lowest round trip so far | A configured distance is one more setting that can be wrong. |
+
+The coordinator stays in the leaders' zone, and a leader sends entries to its nearest followers first.
+
+**Result.** In the simulator, with round trips of 30, 50 and 70 ms, a commit in the preferred zone has a p50 of 33 to 35 ms and a settled p99 of 35 to 37. Losing that zone fails no transaction.
+Real processes were tested without delays, and no real wide-area network was used.
