@@ -22,3 +22,17 @@ A hot call ran 2.2 times.
 
 **A wrong guess.** In a first attempt, watchers reported objects without a value. The drivers had begun while ten of them were still loading, so those objects were absent.
 With the load finished first, no such report appeared. That load took over a minute beside the others' transactions, and 15 s alone.
+
+## 4cd42714
+
+This build relays bare times, and moves a session to the leader of its calls and changes. It ran on other machines, some with older processors. All but the first row had a warm-up of 18 to 20 s.
+
+| 40,000 a second | p50 ms | p99 ms | missed | hot p50 ms | hot missed | frames per commit | elections |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| plain code, 30 s from 23 s after the load | 45 | a miss | 6.0% | 1,147 | 26% | 19.1 | about 230 |
+| plain code, a later 30 s | 24 | a miss | 3.5% | 1,114 | 22% | 17.2 | about 350 |
+| `Call` from 30,000 dispatchers, 30 s | 14.4 | 379 | 0.30% | 68 | 4.9% | 16.0 | 286 |
+| plain code, 48 s in which two servers are paused for 8 s, and two others killed and restarted | 19.7 | 1,409 | 0.29% | 303 | 5.2% | 16.7 | 167 |
+
+Again one driver's report was not retrieved. Watches fell from 8.4 frames to 1.9. In the first two rows, three or four drivers were starved: their own p50 was 170 ms or more, and they used up to five times the others' CPU per commit.
+So those rows do not compare with the earlier build's. They had 13,000 and 16,000 unknown outcomes, warm-up included. The warm-ups of the last two rows had about 127,000 and 37,000 failures, nearly all refusals.
