@@ -22,6 +22,8 @@ const (
 	helperYieldInterval = 400 * time.Microsecond
 	// pollingHelperIndex is the helper that calls helperPool.poll.
 	pollingHelperIndex = 0
+	// The event loop polls for itself once that helper has not done so for pollingTimeout.
+	pollingTimeout = 200 * time.Microsecond
 	// minPreemptionTime is far more than one round of spinning takes.
 	minPreemptionTime = 100 * time.Microsecond
 )
@@ -29,15 +31,17 @@ const (
 // helperPool runs the executors' tasks and the socket writes on goroutines beside the event loop. Each takes the next one that is
 // left, and so does the loop. A helper that is slow to wake therefore delays nothing. One also reads the sockets and starts the syncs.
 type helperPool struct {
-	poller   *transport.Poller
-	handoffs *handoffMonitor
-	poll     func() (hasWorked bool)
-	helpers  []helper
-	current  atomic.Pointer[taskGroup]
+	poller       *transport.Poller
+	handoffs     *handoffMonitor
+	poll         func() (hasWorked bool)
+	helpers      []helper
+	current      atomic.Pointer[taskGroup]
+	origin       time.Time
+	_            cpu.CacheLinePad
+	pollingUntil atomic.Int64 // since origin
 }
 
 type helper struct {
-	isAwake                                  atomic.Bool // and not waiting for a processor of the runtime
 	needsWakeup                              atomic.Bool
 	wakeup                                   chan struct{}
 	_                                        cpu.CacheLinePad // the event loop reads needsWakeup for each job
@@ -53,7 +57,7 @@ type taskGroup struct {
 }
 
 func newHelperPool(poller *transport.Poller, handoffs *handoffMonitor, poll func() bool, threadCount int) *helperPool {
-	p := &helperPool{poller: poller, handoffs: handoffs, poll: poll, helpers: make([]helper, min(max(threadCount-reservedThreadCount, 0), maxHelperCount))}
+	p := &helperPool{poller: poller, handoffs: handoffs, poll: poll, origin: time.Now(), helpers: make([]helper, min(max(threadCount-reservedThreadCount, 0), maxHelperCount))}
 	for index := range p.helpers {
 		p.helpers[index].wakeup = make(chan struct{}, 1)
 	}
@@ -104,8 +108,14 @@ func (p *helperPool) writeUntilHelperWakes() {
 	}
 }
 
-func (p *helperPool) isPolling() bool {
-	return len(p.helpers) > 0 && p.helpers[pollingHelperIndex].isAwake.Load()
+// isPolling reports whether the polling helper is running. The kernel may have given its core to another thread.
+func (p *helperPool) isPolling() bool { return int64(time.Since(p.origin)) < p.pollingUntil.Load() }
+
+// renewPolling rarely writes pollingUntil, which the event loop reads while it waits.
+func (p *helperPool) renewPolling() {
+	if until := int64(time.Since(p.origin) + pollingTimeout); until-p.pollingUntil.Load() > int64(pollingTimeout/10) {
+		p.pollingUntil.Store(until)
+	}
 }
 
 // runTask reports whether a task was left. It searches from first, so that an executor tends to stay on one thread.
@@ -124,8 +134,9 @@ func (g *taskGroup) runTask(first int) bool {
 // runJob does one of each kind of job, and reports whether there was any. The event loop waits for a task, so that is first.
 func (p *helperPool) runJob(helperIndex int) bool {
 	hasWorked := p.current.Load().runTask(1 + helperIndex)
-	if helperIndex == pollingHelperIndex && p.poll() {
-		hasWorked = true
+	if helperIndex == pollingHelperIndex {
+		p.renewPolling()
+		hasWorked = p.poll() || hasWorked
 	}
 	return p.poller.RunJob() || hasWorked
 }
@@ -149,18 +160,17 @@ func (p *helperPool) serve(ctx context.Context, helperIndex int) {
 // runJobsUntilIdle yields its processor only to a goroutine that waits for one. Each yield wakes another thread, which can
 // take the core of an event loop.
 func (p *helperPool) runJobsUntilIdle(helperIndex int) {
-	h := &p.helpers[helperIndex]
 	for workedAt := time.Now(); time.Since(workedAt) < helperSpinTimeout; {
-		h.isAwake.Store(true)
 		if p.runJobsFor(helperYieldInterval, helperIndex) {
 			workedAt = time.Now()
 		}
 		if p.handoffs.isPending() {
-			h.isAwake.Store(false)
+			if helperIndex == pollingHelperIndex {
+				p.pollingUntil.Store(0)
+			}
 			runtime.Gosched()
 		}
 	}
-	h.isAwake.Store(false)
 }
 
 // runJobsFor reports whether there was a job. After interval it returns as soon as there is none.
