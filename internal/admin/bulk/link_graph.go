@@ -175,6 +175,28 @@ func (g *linkGraph) findComponents(shardCount uint32) {
 			*anchor = int32(index)
 		}
 	}
+	g.anchorAtSingleSources()
+}
+
+// anchorAtSingleSources prefers the only object of a component that nothing refers to, unless the anchor is only referred to.
+// Transactions start at such an object, and an anchor stays on its directory shard, where a client finds it without a hint.
+func (g *linkGraph) anchorAtSingleSources() {
+	// The group of a component's root counts its sources for now.
+	for index := range g.nodes {
+		if g.nodes[index].lastLabel == 0 {
+			g.nodes[g.findRoot(components, int32(index))].group++
+		}
+	}
+	for index := range g.nodes {
+		if g.nodes[index].lastLabel != 0 {
+			continue
+		}
+		root := &g.nodes[g.findRoot(components, int32(index))]
+		if root.group == 1 && g.nodes[root.parents[trial]].isReferrer {
+			root.parents[trial] = int32(index)
+		}
+		root.group = 0
+	}
 }
 
 func (g *linkGraph) sortLabels() []*labelLinks {

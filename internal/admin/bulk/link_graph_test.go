@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 )
 
 type testLink struct{ referrer, label, referent string }
@@ -77,6 +79,26 @@ func TestLinkGraphFindsDepotsInAnyOrder(t *testing.T) {
 		random.Shuffle(len(links), func(i, j int) { links[i], links[j] = links[j], links[i] })
 		if !maps.Equal(findAnchors(t, links), anchors) {
 			t.Errorf("%s: the anchors depend on the order of the links", kinds)
+		}
+	}
+}
+
+func TestLinkGraphAnchorsAComponentAtItsOnlySource(t *testing.T) {
+	for _, c := range []struct {
+		name           string
+		extraLinks     []testLink
+		expectedAnchor string
+	}{
+		{"one source", nil, "depot"},
+		{"two sources", []testLink{{"driver", "trucks", "truck"}}, "truck"},
+		{"an object that is only referred to", []testLink{{"depot", "region", "region"}}, "region"},
+	} {
+		links := append(c.extraLinks, testLink{"depot", "trucks", "truck"}, testLink{"truck", "shipments", "shipment"}, testLink{"shipment", "truck", "truck"})
+		for index := range 8 * minComponentCount {
+			links = append(links, testLink{fmt.Sprint("order/", index), "item", fmt.Sprint("item/", index)})
+		}
+		if anchor := findAnchors(t, links)["shipment"]; anchor != keyspace.HashKey(c.expectedAnchor) {
+			t.Errorf("with %s the anchor is %x, expected that of %s", c.name, anchor, c.expectedAnchor)
 		}
 	}
 }

@@ -40,6 +40,7 @@ type hintTable struct {
 	isUsed atomic.Bool // false until the first hint, so that a workload without groups takes no lock
 	// expectsGroups is set if the last object that was read without a hint or a guess had a group.
 	expectsGroups atomic.Bool
+	anchors       anchorPredictor
 	mutex         sync.Mutex
 	// byHash stores no key. A collision costs a redirect.
 	byHash recentmap.Map[struct{}, locationHint]
@@ -169,7 +170,8 @@ func (l *locator) setHints(read *wire.ReadRequest) {
 	case l.accesses.nearbyLocation != 0:
 		read.NearbyLocation = cmp.Or(l.findReferrerLocation(unhintedKey), l.accesses.nearbyLocation)
 	case siblingLocation == 0:
-		if l.hints.expectsGroups.Load() {
+		read.NearbyLocation = l.hints.anchors.guessLocation(read.Keys, l.sessionServer.ShardCount)
+		if read.NearbyLocation == 0 && l.hints.expectsGroups.Load() {
 			read.Locations = l.allocateLocations(len(read.Keys)) // see wire.ReadRequest.LacksLocations
 		}
 	case len(read.Keys) <= maxLinearEntries: // the keys of a wider first read are unlikely to be related
@@ -219,6 +221,9 @@ func hasParent(item *wire.Item, items []*wire.Item) bool {
 // learnLocations stores the hints that would have led read to items. The run must not have taken the items yet.
 func (l *locator) learnLocations(read *wire.ReadRequest, items []*wire.Item) {
 	hints, isFirstRead, guessedLocation := l.hints, l.accesses.nearbyLocation == 0, read.NearbyLocation
+	if isFirstRead && (read.LacksLocations() || guessedLocation != 0 && len(read.Locations) == 0) {
+		hints.anchors.recordRead(read.Keys, items, l.sessionServer.ShardCount)
+	}
 	for _, item := range items {
 		if item.Location == 0 && guessedLocation == 0 && !hints.isUsed.Load() || !keyspace.IsMovable(item.Key) {
 			continue
