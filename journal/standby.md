@@ -48,3 +48,31 @@ The model has 1.5 million states, and its eight mutations fail. It passed at its
 
 ## Figures
 
+The lag's target is missed. [Performance](../docs/performance.md#standby) has the last runs, in which the machine's cores waited for their host for 5 to 21% of the time. These earlier single runs were on quieter hosts,
+with five servers on 8 cores as the standby, and 40,000 a second offered:
+
+| primary | objects | txn/s | lag: median, maximum | cores: standby, follower | promotion |
+|---|--:|--:|--:|--:|--:|
+| F=2 | 227,000 | 21,300 | 0.9 s, 1.6 s | 3.8, 1.4 | 0.2 s |
+| F=2 | 227,000, with an index | 16,100 | 0.9 s, 1.3 s | 3.1, 1.2 | 0.5 s |
+| F=2 | 2,270,000 | 20,200 | 1.9 s, 2.8 s | 3.1, 1.4 | 1.0 s |
+| F=0 | 227,000 | 31,900 | 1.0 s, 1.4 s | 4.3, 1.5 | 0.6 s |
+| F=0 | 2,270,000 | 33,800 | 5.2 s, 8.6 s | 4.1, 1.4 | 3.5 s |
+
+One machine did not give 40,000 a second beside a standby, even without replicas in the primary. Timers in the last two runs show where the lag comes from:
+
+| objects in a window | reading counters | storing the sums | writing the objects |
+|--:|--:|--:|--:|
+| 35,000 | 20 ms | 100 ms | 330 ms |
+| 89,000 | 49 ms | 193 ms | 600 ms |
+| 127,000 | 62 ms | 487 ms | 2,144 ms |
+| 216,000 | 124 ms | 417 ms | 2,189 ms |
+
+In the small fleet a window repeats keys, so it stays near 35,000 objects. In the large one it repeats few, and the standby writes at most about 100,000 objects a second, which is what 33,000 reassignments change.
+I guessed that its five event loops were the limit, since each applies every write. Nine servers did not help, but that host was too contended to tell.
+
+Next ideas, none measured:
+
+- Every write names its placement, because the feed does not say whether that has changed. A profile shows the front end reading for those group changes. A flag in the feed would skip that for objects that have not moved.
+- The applier stores a window only after it has written the previous one. Overlapping the two would save about a quarter of each cycle.
+- Two clusters on separate machines would show whether one follower, at 1.5 cores, carries the peak.
