@@ -48,6 +48,12 @@ That also lets a traversal drop a truck of another depot, and take it back later
 Their versions are independent of the body's, so the first version refused them in transactions. But `qgraph scan` lists each object's counters, and so failed for exactly the query that this was built for.
 The front end now reads the body before a counter and validates it afterwards, and adds the body to a read set that has only counters.
 
+## Scale
+
+[30,000 lists](../docs/performance.md#schemas-and-range-rights) were as fast as with a prefix right, within the spread of the runs. A read by key is slower, by its added round trip.
+The first plan, a Go client for each list, never finished opening them on 8 cores: the generator took over half of those, probably because each client ticks every 25 ms. Ten lists per session fit, though 3 of 8 runs stalled, with either kind of right.
+The cause of that is not established. The next step is the same run with the clients on other cores.
+
 ## Not built
 
 Functions and the change feed know only prefixes.

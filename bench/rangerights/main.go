@@ -1,4 +1,4 @@
-// Command rangerights opens one session and one live list for each of many dispatchers, on a running cluster with TLS,
+// Command rangerights opens a live list for each of many dispatchers, by default in a session of its own, on a running cluster with TLS,
 // and transfers shipments between their depots. It fails if a frame has another depot's object, or a list ends up wrong.
 // It overwrites the keys under "depots/", and creates the index "depots-board".
 package main

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: run.sh QGRAPH RANGERIGHTS [FLAG...]
-# Runs five processes of RANGERIGHTS, with 30,000 sessions together, on five new servers of the binary QGRAPH.
+# Runs five processes of RANGERIGHTS, with 30,000 live lists together, on five new servers of the binary QGRAPH.
 set -euo pipefail
 qgraph=$1 rangerights=$2 port=${PORT:-7400} directory=$(mktemp -d)
 shift 2
