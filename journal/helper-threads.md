@@ -1,6 +1,6 @@
 # Helper threads
 
-This replaces the way in which [lanes](lanes.md) ran.
+This replaces the way in which [lanes](lanes.md) ran. A [polling helper](polling-helper.md) has since replaced the shared reads.
 
 ## Problem
 

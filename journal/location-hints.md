@@ -36,6 +36,18 @@ Not built:
   and the first server could no longer tell whose silence it waits for.
 - **One table for all clients of a process.** It would warm a benchmark's 64 clients faster, and no real application.
 
+## A client without hints
+
+A run of 30 s on the large fleet reads mostly depots that its client has never seen. Such a read went to its first key's directory, and from there to the group's leader. A transfer's second truck took two more round trips.
+
+| change | gain |
+|---|---|
+| A server asks its own replica of a key's directory, even as a follower. A join takes its anchor's group from a local replica, and a commit goes to the leader of its largest part. | Redirects per commit fell from 0.12 to 0.01 on five servers. The rate's change was within the noise. |
+| An import anchors a component at its only source, and a client learns which key of a first read is the anchor. | Small fleet, new clients, one run: 0.0002 redirects per commit, and 2.14 requests per call instead of 2.7. |
+
+The import had chosen the object with the most links, which was a truck. So every depot left its directory, and a call on it was redirected once per client.
+Local replicas help in proportion to the share of the shards that a server has. The anchor helps at any size, but only for groups that an import has found or that are named after a member's key.
+
 ## What remains
 
-A client learns each depot by one slow read, so a restarted one needs two minutes at this rate. A benchmark must warm its clients for as long.
+Where no key of a read is the anchor, a client learns each depot by one slow read, so a restarted one needs two minutes at this rate. A benchmark must warm its clients for as long.
