@@ -58,6 +58,9 @@ func (l *slotLeases) getOldestAge(now time.Duration) time.Duration {
 // borrows it through Options.Slot. The zero value holds nothing.
 type Slot struct{ id slotID }
 
+// SetMinLimit lets limit foreground transactions run at once, whatever the servers grant. It precedes the first one.
+func (e *Engine) SetMinLimit(limit int) { e.admission.minLimit = int64(limit) }
+
 // TryAdmit is Admit if that need not wait, and otherwise returns false.
 func (e *Engine) TryAdmit(slot *Slot) bool {
 	slot.id = e.admission.tryAdmit(e.runtime.GetMonotonicTime())

@@ -76,7 +76,12 @@ func (h *Frontend) routeFunctionCall(request *wire.CallRequest) (leader uint32, 
 
 func (h *Frontend) runFunction(request *wire.CallRequest, reply func(*wire.Response)) {
 	h.process.Counters.CallsRun++
-	h.RunCall(request, reply)
+	h.RunCall(request, func(response *wire.Response) {
+		if response.Failure.GetCode() == wire.Code_CODE_OVERLOADED {
+			h.process.Counters.OverloadRefusals++
+		}
+		reply(response)
+	})
 }
 
 func (h *Frontend) handleForwardedCalls(from uint32, batch *wire.PeerBatch) {

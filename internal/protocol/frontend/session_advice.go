@@ -16,7 +16,7 @@ const (
 	changeScore, callScore = 1, 3
 	adviceScore            = 12
 	// A move drops the client's cache and repeats its subscriptions. So a server gives one advice per adviceInterval, and
-	// none to a session that is younger than minAdvisedSessionAge.
+	// none while it is busy, or to a session that is younger than minAdvisedSessionAge.
 	adviceInterval       = timeouts.Poll
 	minAdvisedSessionAge = timeouts.Backstop
 	// The leader of a popular object must not attract every session: it may have twice this server's, plus spareSessionCount.
@@ -46,7 +46,7 @@ func (a *sessionAdvisor) recordLeader(s *session, leader uint32, score int) {
 	} else if affinity.score -= score; affinity.score < 0 {
 		affinity.leader, affinity.score = leader, -affinity.score
 	}
-	isDue := a.process.Now >= max(a.nextAdviceAt, affinity.openedAt+minAdvisedSessionAge)
+	isDue := a.process.Now >= max(a.nextAdviceAt, affinity.openedAt+minAdvisedSessionAge) && !a.process.Scheduler.IsBusy()
 	if affinity.score == adviceScore && affinity.advisedLeader != leader && isDue && s.internal == nil && a.canTakeSession(leader) {
 		affinity.advisedLeader, a.nextAdviceAt = leader, a.process.Now+adviceInterval
 		server := a.process.Layout.FindServer(leader)

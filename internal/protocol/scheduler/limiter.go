@@ -58,6 +58,11 @@ func newLimiter() limiter {
 	return limiter{share: workcost.InitialLimit, backgroundLimit: minBackgroundLimit}
 }
 
+// IsBusy reports whether the server is saturated, or its event loop has half of the delay at which it would be.
+func (s *Scheduler) IsBusy() bool {
+	return s.limiter.isSaturated || s.limiter.queueingDelay > targetQueueingDelay/2
+}
+
 // CountInput reports that a batch has arrived.
 func (s *Scheduler) CountInput() { s.limiter.inputCount++ }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/base/workcost"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/net/auth"
 )
@@ -70,6 +71,7 @@ func New(config Config) *Worker {
 		runtime: config.Runtime, replicas: config.Replicas, acquire: config.AcquireFunction, startTask: config.StartTask,
 		submit: config.Submit, engine: txn.NewEngine(recordingRuntime{config.Runtime}), queues: make([]queue, config.ShardCount),
 	}
+	w.engine.SetMinLimit(workcost.MinCallLimit)
 	for shard := range w.queues {
 		w.queues[shard].worker, w.queues[shard].shard = w, uint32(shard)
 	}

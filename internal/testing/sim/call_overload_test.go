@@ -98,3 +98,18 @@ func TestTenThousandCallsPerSecondCommitOrAreRefusedEarly(t *testing.T) {
 	})
 	t.Run("large", func(t *testing.T) { knownbug.ExpectFailure(t, checkCalls(t, 16<<10, 1000)) })
 }
+
+// No limit slows a client that runs one transaction, so the calls' workers would otherwise bear the whole reduction.
+func TestSmallClientsThatCongestAServerDoNotStarveCalls(t *testing.T) {
+	t.Parallel()
+	const seconds = 4
+	results := runSaturable(t, seconds, func(c *saturableCluster) {
+		c.offerTransfers("transfers", c.addClients(600, nil), 1, 0, seconds*time.Second)
+		c.offerCalls(0.25, seconds*time.Second, 0)
+	})
+	for name, series := range results {
+		if len(series.Errors) > 0 {
+			t.Errorf("the %s have the errors %v, expected none", name, series.Errors)
+		}
+	}
+}

@@ -20,7 +20,7 @@ import (
 var (
 	peakServerCount = flag.Int("peak-servers", 24, "the servers of TestFramesPerCommitAtThePeak")
 	peakLoadShare   = flag.Float64("peak-load", 0.04, "its share of the peak's depots, watchers and rates; the default keeps the peak's traffic per link")
-	peakWarmUp      = flag.Duration("peak-warm-up", 2*time.Second, "its time under load before the measurement; sessions move to their leaders from 5s on")
+	peakWarmUp      = flag.Duration("peak-warm-up", time.Second, "its time under load before the measurement; sessions move to their leaders from 5s on")
 	peakRoundTrip   = flag.Duration("peak-round-trip", 2*time.Millisecond, "its round trip")
 )
 
@@ -45,7 +45,7 @@ type peakCluster struct {
 func startPeakCluster(t *testing.T, serverCount int, loadShare float64) *peakCluster {
 	s := newSimulation(*firstSeed, nil)
 	s.config = config{
-		serverCount: serverCount, faultTolerance: 2, shardCount: 1024, limits: node.DefaultLimits(1 << 30), segmentBytes: 1 << 20,
+		serverCount: serverCount, faultTolerance: 2, shardCount: min(8*serverCount, 1024), limits: node.DefaultLimits(1 << 30), segmentBytes: 1 << 20,
 		networkLatency: *peakRoundTrip / 2, clientLatency: *peakRoundTrip / 2, diskLatency: dataCenterSync, flushDelay: 50 * time.Microsecond,
 		usesRealPlacement: true,
 	}
