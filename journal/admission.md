@@ -87,6 +87,12 @@ queue's measured rate predicts over half. A client returns at most 100,000 refus
 
 So with hundreds of small clients, which queue in the servers, 84 of 16,000 refusals still took 2.3 s in the simulator.
 
+## Small clients starved calls
+
+On 120 machines, while 30,000 sessions moved to their leaders, about 17% of the calls were refused, and no counter showed it. All calls on a server share one client, the worker. A saturated server lowers
+every client's limit equally, which slows no client that runs one transaction, so the worker's fell to 2. The simulator reproduced that with 600 small clients: 388 of 4,000 calls were refused, and no other transaction.
+The worker now always runs 32, and none is. A busy server also moves no session, and refused calls count in `qgraph_overload_refusals_total`. That this was the cause on the machines is inferred, not observed.
+
 ## Open
 
 - Calls have no limit in their client. At 7.5 times the capacity, with 16 KiB writes, their refusals take up to 0.5 s in the first half second, although the worker's queue holds them for 25 ms. The

@@ -27,4 +27,7 @@ The first two alone exceed the goal of 8. The watches' frames were nearly all ba
 | Servers advise a session to move to the leader of its calls and changes | Chosen. In the simulator, 13 calls were forwarded instead of 88, and on 60 servers at a tenth of the load the watches had 3.2 frames instead of 4.2. |
 | A ping follows four unanswered batches, not one | Chosen. It was not measured by itself. |
 
-The relays have not run on separate machines.
+## Result
+
+One run of 4cd42714 on 120 machines had 16.0 to 17.2 frames per commit once settled, of which watches had 1.8 to 2.2. The four relays sent about nine times as many messages as other servers.
+Visibility had a p99 of 300 ms or more there, on starved hosts, and of 80 to 89 ms in the simulator.

@@ -14,13 +14,13 @@ import (
 func TestFailoverNeedsNoCheckpointForADeferredFollower(t *testing.T) {
 	t.Parallel()
 	var violation error
-	for seed := uint64(1); seed <= 20 && violation == nil; seed++ {
+	for seed := uint64(1); seed <= 10 && violation == nil; seed++ {
 		s := newQuietSimulation(seed, nil, 2)
 		s.config.limits.LogBytes, s.config.limits.TransferChunkBytes, s.config.limits.TransferBufferBytes = 256, 128, 1024
 		result := s.runScript(func() {
-			for index := range 300 {
+			for index := range 60 {
 				putObjects := func(tx *txn.Tx) (err error) {
-					for keyIndex := range max(150-index, 1) { // the last commits are small, so they are deferred
+					for keyIndex := range 60 {
 						err = errors.Join(err, tx.Put(fmt.Sprint("truck/", index, "/", keyIndex), make([]byte, 128)))
 					}
 					return err
@@ -29,7 +29,12 @@ func TestFailoverNeedsNoCheckpointForADeferredFollower(t *testing.T) {
 					s.failf("writing before the failover: %w", err)
 				}
 			}
+			// The blocked link stands for the longest deferral, whose timing would otherwise depend on the seed.
 			leader := s.waitForLeader(1)
+			s.blockLink(leader.server.id, s.layout.Shards[1].Servers[2], 10*time.Second, false)
+			for end := s.now + 140*time.Millisecond; s.now < end; {
+				s.expectCommit([]*server{leader.server}, time.Second, 1)
+			}
 			s.killProcess(leader, false, 10*time.Second)
 			violation = s.runTransaction(s.listOtherServers(leader.server), 5*time.Second, s.putValue("value", 1))
 		})

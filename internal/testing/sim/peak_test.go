@@ -20,7 +20,7 @@ import (
 var (
 	peakServerCount = flag.Int("peak-servers", 24, "the servers of TestFramesPerCommitAtThePeak")
 	peakLoadShare   = flag.Float64("peak-load", 0.04, "its share of the peak's depots, watchers and rates; the default keeps the peak's traffic per link")
-	peakWarmUp      = flag.Duration("peak-warm-up", time.Second, "its time under load before the measurement; sessions move to their leaders from 5s on")
+	peakWarmUp      = flag.Duration("peak-warm-up", 2*time.Second, "its time under load before the measurement; sessions move to their leaders from 5s on")
 	peakRoundTrip   = flag.Duration("peak-round-trip", 2*time.Millisecond, "its round trip")
 )
 
