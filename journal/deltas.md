@@ -79,3 +79,8 @@ They were not built. The same profile bounds their gain:
 
 That is about 3 of 277 us in all, and a loss for the client. The 3 us of checking contents would move from the session to the leader. Index entries, moves and the members of a batch need whole values
 in the front end, which has no bases. Measure again if clients are behind slow links, or change large values.
+
+## A new leader and a blocked follower waited for each other
+
+A simulator seed left a shard without service for good. A damaged follower had reached its limit of unapplied entries, and refused the new leader's first entry, which the quorum needed. Only a serving leader sent repairs.
+Now an elected one does too: its applied state is chosen either way (`TestLeaderThatDoesNotServeYetRepairsABlockedFollower`). Exempting the first entry from the limit would not do, because the follower may lack the entries before it.

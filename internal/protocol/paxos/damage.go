@@ -42,9 +42,10 @@ func (r *Replica) HasIntactPeer() bool {
 	})
 }
 
-// CanRepair reports whether this replica is an intact, serving leader that replicates to server.
+// CanRepair reports whether this replica is an intact leader that replicates to server. It need not serve yet: its
+// first entry may need that replica, which refuses entries once too many wait for its repair.
 func (r *Replica) CanRepair(server uint32) bool {
-	if !r.IsServing() || r.IsDamaged(r.executor.Process.Server) {
+	if !r.isLeader() || r.proposer.phase == phaseTransferringLeadership || r.IsDamaged(r.executor.Process.Server) {
 		return false
 	}
 	m, _ := r.proposer.findMember(server)

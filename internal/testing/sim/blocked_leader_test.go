@@ -3,9 +3,11 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
 
@@ -58,5 +60,25 @@ func TestBlockedLeaderServesOnceItsBaseArrives(t *testing.T) {
 	if s.waitForLeader(0); s.now < blocked.storeStalledUntil {
 		t.Fatalf("the shard serves at %v, before its leader's base has arrived", s.now)
 	}
+	s.expectServiceWithTheDelta(t)
+}
+
+// The new leader's first entry needs the follower, which takes no entry before its repair.
+func TestLeaderThatDoesNotServeYetRepairsABlockedFollower(t *testing.T) {
+	t.Parallel()
+	s, follower := startWithUncachedObject(t, "object")
+	leader := s.waitForLeader(0)
+	s.editPeerBatch = func(_ *server, batch *wire.PeerBatch) { batch.DamageReport = nil }
+	follower.damageBody("object")
+	s.mustCommit(t, appendToValues("1", "object"))
+	getLastIndex := func(p *process) uint64 { return p.getStatus().Replicas[0].LastIndex }
+	for writeCount := 0; getLastIndex(follower.processes[0])+1 >= getLastIndex(leader); writeCount++ {
+		if err := s.runTransaction(nil, livenessTimeout, s.putValue(strings.Repeat(fmt.Sprint(writeCount%10), 900<<10), 0)); err != nil || writeCount > 200 {
+			t.Fatalf("the follower still accepts entries after %d writes: %v", writeCount, err)
+		}
+		s.runFor(300 * time.Millisecond)
+	}
+	s.killServer(leader.server, false, time.Hour)
+	s.editPeerBatch = nil
 	s.expectServiceWithTheDelta(t)
 }
