@@ -65,7 +65,16 @@ The reproduction with 20,000 clients still fails, but it ran only on cores with 
 ## Pacing subscriptions
 
 A session server now subscribes to 512 keys or prefixes per tick, and a leader answers as many. In the simulator, a commit during the resubscription of 200 boards takes 38 ms, against 14 with one board.
-On five processes with 5,000 watchers, of which two servers were killed, one run each had 9,688 misses before and none after.
+
+These runs kill two of five processes, under 2,000 reassignments a second and 5,000 watchers, on a busy machine:
+
+| targets per tick | misses | p99 of visibility, s |
+|---|--:|--:|
+| no limit | 9,688; 1,262; 789 | 14; 2.5; 2.0 |
+| 512 | 0; 66; 0; 1; 1,617 | 2.9; 3.9; 3.9; 3.5; 6.3 |
+| 1,024 | 2,293; 841 | 3.8; 3.0 |
+
+So commits gain, and boards usually recover about 1.5 s later. The last run with 512 was starved before its fault.
 
 ## Visibility
 
