@@ -50,7 +50,10 @@ func (t *consumerTable) getShard() uint32 {
 	return keyspace.FindShard(keyspace.ConsumerTableKey, uint32(len(t.Process.Layout.Shards)))
 }
 
-func (t *consumerTable) isLeader() bool { return t.Routes.FindLeader(t.getShard()) == t.Process.Server }
+// isLeader is false in a standby, whose promotion replaces the stored table without this server.
+func (t *consumerTable) isLeader() bool {
+	return t.Routes.FindLeader(t.getShard()) == t.Process.Server && !t.Process.Layout.IsStandby()
+}
 
 // findPartitions returns the partitions of a consumer, one element for a consumer without any, or nil.
 func (t *consumerTable) findPartitions(name string) []*consumer {
