@@ -23,9 +23,10 @@ func TestMutationsAreDetected(t *testing.T) {
 		"R1/CutWithoutBarrier":       {CutWithoutBarrier, []error{ErrLoss, ErrDivergence}},
 		"R2/FenceIgnoresChangeCount": {FenceIgnoresChangeCount, []error{ErrLoss, ErrDivergence, ErrTwoServing}},
 		"R2/PromotionWithoutBarrier": {PromotionWithoutBarrier, []error{ErrLoss}},
-		"R2/PromotionIgnoresPairing": {PromotionIgnoresPairing, []error{ErrLoss, ErrDivergence}},
+		"R2/PromotionIgnoresPairing": {PromotionIgnoresPairing, []error{ErrLoss, ErrDivergence, ErrTwoServing}},
 		"R3/TermIgnoresFence":        {TermIgnoresFence, []error{ErrTwoServing}},
 		"R3/NoFenceAfterPromotion":   {NoFenceAfterPromotion, []error{ErrTwoServing}},
+		"R3/SwitchExceedsLaterFence": {SwitchExceedsLaterFence, []error{ErrTwoServing}},
 		"R3/ClientIgnoresTerm":       {ClientIgnoresTerm, []error{ErrClientMove}},
 		"R4/DivergedPrimaryFollows":  {DivergedPrimaryFollows, []error{ErrDivergence}},
 	} {

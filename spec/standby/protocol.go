@@ -39,6 +39,7 @@ const (
 	DivergedPrimaryFollows
 	TermIgnoresFence
 	NoFenceAfterPromotion
+	SwitchExceedsLaterFence
 	ClientIgnoresTerm
 )
 
@@ -148,7 +149,7 @@ func (m *model) visitClusterSteps(current *state, index uint8, step stepFunc) {
 			s.clusters[index].history, s.clusters[index].primaryTerm = other.history, other.term
 		})
 	}
-	if own.hasFormer && m.mutation != NoFenceAfterPromotion {
+	if own.hasFormer && !own.isLossless && m.mutation != NoFenceAfterPromotion { // a switch has fenced the other one already
 		step(explore.NewStep("fence of %d arrives", index), func(s *state) { s.clusters[1-index].fenceTerm = max(other.fenceTerm, own.term) })
 	}
 	if own.pairingID != 0 || !own.isFenced() || other.pairingID != 0 {
@@ -269,10 +270,10 @@ func (m *model) isPaired(r *run, standby *cluster) bool {
 	return standby.pairingID == r.pairingID || m.mutation == PromotionIgnoresPairing && standby.pairingID != 0
 }
 
-// openCluster gives c a term above every one that it knows (R3).
+// openCluster gives c the term of its switch's fence, or else a term above every one that it knows (R3).
 func (m *model) openCluster(c *cluster, r run) {
 	c.term = max(c.term, r.primaryTerm)
-	if m.mutation != TermIgnoresFence {
+	if m.mutation != TermIgnoresFence && (!r.isLossless || m.mutation == SwitchExceedsLaterFence) {
 		c.term = max(c.term, c.fenceTerm)
 	}
 	c.term++

@@ -41,6 +41,8 @@ type handover struct {
 	// PauseCount is the primary's ClusterRole.ChangeCount during that pause. Only the last pause can end in a fence.
 	PauseCount  uint64 `json:"pause_count"`
 	PrimaryTerm uint64 `json:"primary_term"`
+	// FenceTerm is the term of the primary's fence. A lossless promotion takes exactly that one, and sends no fence (R3).
+	FenceTerm uint64 `json:"fence_term"`
 	// CompleteConsumers have acknowledged all their transactions.
 	CompleteConsumers []string `json:"complete_consumers"`
 }

@@ -89,7 +89,8 @@ func (p *plannedSwitch) fencePrimary(ctx context.Context, layout *wire.Layout) e
 	if layout, err = p.primary.changeRole(context.WithoutCancel(ctx), layout, func(c *wire.ClusterRoleChange) { c.Role.IsPaused = true }); err != nil {
 		return err
 	}
-	if err := p.prepareHandover(waitCtx, started, layout); err != nil {
+	found := &handover{PauseCount: layout.ClusterRole.ChangeCount, PrimaryTerm: layout.ClusterRole.Term, FenceTerm: computeNextTerm(p.layout, layout.ClusterRole.Term)}
+	if err := p.prepareHandover(waitCtx, started, found); err != nil {
 		if _, resumeErr := p.primary.changeRole(context.WithoutCancel(ctx), layout, func(c *wire.ClusterRoleChange) { c.Role.IsPaused = false }); resumeErr != nil {
 			return fmt.Errorf("%w; the primary may still be paused: %w", err, resumeErr)
 		}
@@ -97,7 +98,7 @@ func (p *plannedSwitch) fencePrimary(ctx context.Context, layout *wire.Layout) e
 	}
 	_, err = p.primary.changeRole(ctx, layout, func(change *wire.ClusterRoleChange) {
 		change.Role.IsPaused, change.Fence = false, p.layout.DescribeAsRemote()
-		change.Fence.Term = computeNextTerm(p.layout, change.Role.Term)
+		change.Fence.Term = found.FenceTerm
 	})
 	if err != nil {
 		return fmt.Errorf("fence the primary: %w; run the same command again", err)
@@ -105,15 +106,14 @@ func (p *plannedSwitch) fencePrimary(ctx context.Context, layout *wire.Layout) e
 	return nil
 }
 
-// prepareHandover takes the rest of step 2, and step 3.
-func (p *plannedSwitch) prepareHandover(ctx context.Context, started *replicator, paused *wire.Layout) error {
+// prepareHandover takes the rest of step 2, and step 3. It stores found with its CompleteConsumers.
+func (p *plannedSwitch) prepareHandover(ctx context.Context, started *replicator, found *handover) error {
 	cutCtx, cancel := context.WithTimeout(ctx, pauseTimeout)
 	defer cancel()
 	cut, err := p.primary.takeCut(cutCtx)
 	if err != nil {
 		return fmt.Errorf("take the primary's last cut: %w", err)
 	}
-	found := &handover{PauseCount: paused.ClusterRole.ChangeCount, PrimaryTerm: paused.ClusterRole.Term}
 	if found.CompleteConsumers, err = p.waitForReaders(ctx, started, cut, pauseTimeout); err != nil {
 		return err
 	}

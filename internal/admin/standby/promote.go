@@ -70,18 +70,42 @@ func promoteStandby(ctx context.Context, target *Cluster, layout *wire.Layout, o
 	if err == nil {
 		stored, err = store.sealStandby(ctx, !options.AcceptsLoss)
 	}
+	if err == nil && stored.Promotion.IsLossless {
+		stored, err = store.checkHandover(ctx, stored, options.AcceptsLoss)
+	}
 	if err == nil && stored.Promotion.FirstCursor == "" {
 		stored, err = store.prepareToServe(ctx, stored, options.Report)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return target.changePairedRole(ctx, layout, func(current *wire.Layout, role *wire.ClusterRole) {
+	layout, err = target.changePairedRole(ctx, layout, func(current *wire.Layout, role *wire.ClusterRole) {
 		succession := &wire.Succession{Former: role.Pairing.Primary, LastCursor: stored.Promotion.LastCursor, CurrentAtMs: stored.Promotion.CurrentAtMs}
-		if stored.Promotion.IsLossless {
-			succession.Former.Term, succession.FirstCursor, succession.IsFenced = stored.Handover.PrimaryTerm, stored.Promotion.FirstCursor, true
+		if raiseTerm(current, role, succession); stored.Promotion.IsLossless {
+			role.Term, succession.Former.Term = stored.Handover.FenceTerm, stored.Handover.PrimaryTerm
+			succession.FirstCursor, succession.IsFenced = stored.Promotion.FirstCursor, true
 		}
-		raiseTerm(current, role, succession)
+	})
+	if err == nil && layout.IsFenced() {
+		return nil, fmt.Errorf("another promotion has overtaken this one: %s", layout.DescribeRefusal())
+	}
+	return layout, err
+}
+
+// checkHandover refuses a lossless promotion if the primary has been promoted again since its fence. With acceptsLoss it
+// makes the promotion an unplanned one instead, which expires the consumers and fences the primary again.
+func (s controlStore) checkHandover(ctx context.Context, stored control, acceptsLoss bool) (control, error) {
+	layout, err := s.fetchLayout(ctx)
+	if err != nil || layout.Fence.GetTerm() <= stored.Handover.FenceTerm {
+		return stored, err
+	} else if !acceptsLoss {
+		return stored, fmt.Errorf("cluster %016x has been promoted again since the switch fenced it, so this cluster may lack its commits; "+
+			"`qgraph standby init --discard-data` seeds this one again; only if that cluster is lost, add --accept-loss", layout.Fence.Id)
+	}
+	stored.Promotion = &promotion{CurrentAtMs: stored.Promotion.CurrentAtMs}
+	return stored, s.editControl(ctx, func(_ *txn.Tx, edited *control) error {
+		edited.Promotion = stored.Promotion
+		return nil
 	})
 }
 

@@ -1,0 +1,71 @@
+package standby
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/client/session"
+	"github.com/dalmoor-freight/qgraph/internal/client/status"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+)
+
+// killPromotionAfterSeal leaves the standby sealed by a planned switch, and its primary fenced.
+func (s site) killPromotionAfterSeal() {
+	connected, err := session.Connect(newStepContext(s.t), session.Config{Addresses: s.GetAddresses(), IsMaintenance: true})
+	requireNoError(s.t, err)
+	defer connected.Close()
+	// The command then waits for this server's timeout when it publishes the metadata, which follows the seal.
+	requireNoError(s.t, s.Pause(serverCount-1))
+	command := s.startCommand("cluster", "promote")
+	waitUntil(s.t, func() error {
+		return connected.Engine.Run(newStepContext(s.t), txn.Options{AllowSystemKeys: true}, func(tx *txn.Tx) error {
+			control, err := tx.Get(keyspace.StandbyPrefix + "control")
+			if phase := gjson.GetBytes(control.Value, "phase").Str; err == nil && phase != "sealed" {
+				return fmt.Errorf("the phase is %q, expected sealed", phase)
+			}
+			return err
+		})
+	})
+	command.kill()
+	requireNoError(s.t, s.Resume(serverCount-1))
+}
+
+func TestInterruptedSwitchDoesNotOverrideALaterPromotionOfThePrimary(t *testing.T) {
+	north, south, _ := startPair(t)
+	north.expectSuccess("changes", "consumer", "create", "billing", "--prefix=invoice/")
+	south.killPromotionAfterSeal()
+	north.expectSuccess("cluster", "promote", "--accept-loss")
+	north.expectSuccess("put", "key", "after the second promotion")
+	north.waitForRole("a confirmed fence", func(role status.ClusterRole) bool { return role.Former.IsFenced })
+	south.expectFailure("has been promoted again", "cluster", "promote")
+	south.expectFailure("is a standby", "put", "key", "misdirected")
+	north.expectValue("key", "after the second promotion")
+
+	if output := south.expectSuccess("cluster", "promote", "--accept-loss"); !strings.Contains(output, "it lacks the transactions") {
+		t.Errorf("the promotion has printed %q, expected a report of the loss", output)
+	}
+	north.waitForRole("a fenced cluster", func(role status.ClusterRole) bool { return role.Name == status.RoleFenced })
+	south.expectFailure("reset it", "changes", "--consumer=billing", "--exec=cat")
+	if output := south.expectSuccess("standby", "lost"); !strings.Contains(output, "after the second promotion") {
+		t.Errorf("the lost transactions are %q, expected the last commit of the former primary", output)
+	}
+}
+
+func TestConsumerContinuesAfterAnImmediateSwitchBack(t *testing.T) {
+	north, south, _ := startPair(t)
+	north.expectSuccess("changes", "consumer", "create", "billing")
+	for number, sites := range [][2]site{{north, south}, {south, north}, {north, south}, {south, north}} {
+		key := fmt.Sprint("invoice/", number)
+		sites[0].expectSuccess("put", key, "unpaid")
+		if output := sites[0].expectSuccess("changes", "--consumer=billing", "--json", "--exec=cat"); gjson.Get(output, "changes.0.key").Str != key {
+			t.Fatalf("the consumer got %q, expected %s first", output, key)
+		}
+		sites[1].waitForRole("a standby", func(role status.ClusterRole) bool { return role.Name == status.RoleStandby })
+		sites[1].expectSuccess("cluster", "promote")
+	}
+}
+
