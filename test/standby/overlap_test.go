@@ -68,4 +68,3 @@ func TestConsumerContinuesAfterAnImmediateSwitchBack(t *testing.T) {
 		sites[1].expectSuccess("cluster", "promote")
 	}
 }
-
