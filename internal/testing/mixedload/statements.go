@@ -49,6 +49,7 @@ func listStatementKinds() []statementKind {
 		{"traverse", readClass, refFeature, executeTraversal},
 		{"get_counter", readClass, counterFeature, executeCounterRead},
 		{"update", createClass, counterFeature | refFeature, executeUpdate},
+		{"patch", writeClass, counterFeature | refFeature, executePatch},
 		{"blind_put", createClass, refFeature, executePut},
 		{"create", createClass, existenceFeature, executeCreation},
 		{"toggle", createClass, existenceFeature, executeToggle},
