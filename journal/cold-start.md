@@ -94,3 +94,8 @@ and the runs ended before it met the others again.
 
 The front end guessed that such a write changes no entry, which is wrong for every creation: 18 refusals in 20. It now always reads the body. That is local if the commit
 has one shard and the client sends it to the leader, and otherwise one more round trip. I did not measure that cost. The guess, its retry and its special case for unique indexes are gone.
+
+## A shorter delay, again
+
+The p99 of a scattered depot is set by its first 400 ms. With 12 seeds each, a delay of 100 ms instead of 200 lowered its median at 2 ms from 202 to 198 ms, and its maximum from 275 to 234. At 6 ms it raised
+the median from 1,010 to 1,190 ms. So 200 ms stays.
