@@ -196,7 +196,7 @@ func testRetainedPrefixes(t *testing.T, c *securedCluster, client *qgraph.Client
 			return nil
 		})
 	}
-	cursor := getLatestCursor(t, client)
+	cursor, excludedAt := getLatestCursor(t, client), time.Now()
 	for _, function := range []func(*qgraph.Tx) error{
 		func(tx *qgraph.Tx) error { return errors.Join(tx.Put("load/1", []byte("open")), tx.Put("gps/1", nil)) },
 		func(tx *qgraph.Tx) error { return errors.Join(tx.Put("gps/1", nil), tx.Put("gps/2", nil)) },
@@ -215,6 +215,20 @@ func testRetainedPrefixes(t *testing.T, c *securedCluster, client *qgraph.Client
 	}
 	_, err := client.ReadChanges(newStepContext(t), qgraph.ChangesOptions{After: cursor, Key: "gps/1"})
 	expectErrorIs(t, err, qgraph.ErrInvalid)
+
+	// After the exclusion has ended, the history of its keys still lacks the omitted changes.
+	c.runChanges(t, "enable", "--previous-values", "load/")
+	waitUntil(t, func() error {
+		if _, err := client.ReadChanges(newStepContext(t), qgraph.ChangesOptions{Key: "gps/2", Since: excludedAt}); !errors.Is(err, qgraph.ErrCursorExpired) {
+			return fmt.Errorf("the history of gps/2 has the error %w, expected ErrCursorExpired", err)
+		}
+		return nil
+	})
+	for key, options := range map[string]qgraph.ChangesOptions{"load/1": {Since: excludedAt}, "gps/1": {Since: excludedAt, After: qgraph.CursorEarliest}} {
+		if options.Key = key; len(readAllChanges(t, client, options)) == 0 {
+			t.Errorf("the history of %s is empty, expected its retained changes", key)
+		}
+	}
 
 	// The previous values of one transaction have a size limit, over all shards.
 	const largeCount = 17

@@ -43,7 +43,7 @@ func (m *Metadata) SetChangeRetention(retention *ChangeRetention) {
 func (r *ChangeRetention) EncodeEntity(metadataVersion uint64) []byte {
 	return Encode(&ChangeRetention{
 		MaxAgeMs: r.MaxAgeMs, MaxBytes: r.MaxBytes, Id: metadataVersion,
-		PreviousPrefixes: r.PreviousPrefixes, ExcludedPrefixes: r.ExcludedPrefixes,
+		PreviousPrefixes: r.PreviousPrefixes, ExcludedPrefixes: r.ExcludedPrefixes, EndedExclusions: r.EndedExclusions,
 	})
 }
 
@@ -102,6 +102,34 @@ func (r *ChangeRetention) ExcludesCommit(commit *Commit) (isExcluded bool) {
 		return slices.ContainsFunc(part.Writes, func(write *Write) bool { return isRetained(write.Key) }) ||
 			slices.ContainsFunc(part.Adds, func(add *Add) bool { return isRetained(add.Key) })
 	}) && isExcluded
+}
+
+// exclusionEndDelay is the time that servers get to learn of the end of an exclusion.
+const exclusionEndDelay = 10 * time.Second
+
+// RecordEndedExclusions sets r.EndedExclusions for the replacement of previous, which may be nil, by r at the wall time now.
+func (r *ChangeRetention) RecordEndedExclusions(previous *ChangeRetention, now time.Time) {
+	ended := slices.Clone(previous.GetEndedExclusions())
+	for _, prefix := range previous.GetExcludedPrefixes() {
+		if !HasAnyPrefix(prefix, r.ExcludedPrefixes) {
+			ended = append(ended, &EndedExclusion{Prefix: prefix, WallTimeUs: now.Add(exclusionEndDelay).UnixMicro()})
+		}
+	}
+	for len(ended) > MaxFeedPrefixes { // the empty prefix covers the two oldest
+		ended[1] = &EndedExclusion{WallTimeUs: max(ended[0].WallTimeUs, ended[1].WallTimeUs)}
+		ended = ended[1:]
+	}
+	r.EndedExclusions = ended
+}
+
+// FindExclusionEnd returns the wall time before which an ended exclusion may have omitted a change of key, or 0. r may be nil.
+func (r *ChangeRetention) FindExclusionEnd(key string) (wallTimeUs int64) {
+	for _, ended := range r.GetEndedExclusions() {
+		if strings.HasPrefix(key, ended.Prefix) {
+			wallTimeUs = max(wallTimeUs, ended.WallTimeUs)
+		}
+	}
+	return wallTimeUs
 }
 
 // PeekExcludingRetention returns ChangeOrigin.ExcludingRetentionId of an encoded origin.

@@ -194,6 +194,10 @@ func (r *read) checkRetainedSince(unretainedTime committime.Time) *wire.Failure 
 	if r.requiredSinceUs == 0 || r.requiredSinceUs > retainedSinceUs {
 		return nil
 	}
+	return newRetainedSinceFailure(retainedSinceUs)
+}
+
+func newRetainedSinceFailure(retainedSinceUs int64) *wire.Failure {
 	return wire.NewFailure(wire.Code_CODE_CURSOR_EXPIRED, "changes before %s may not be retained; name a later time, or also the cursor %q to get those that are",
 		time.UnixMicro(retainedSinceUs).Add(time.Second).UTC().Format(time.RFC3339), feedcursor.Earliest)
 }

@@ -56,6 +56,8 @@ func checkExclusions(retention *wire.ChangeRetention, request *wire.ReadFeedRequ
 			"a continuous backup or a standby needs every change, but the prefixes %q are not retained; run `qgraph changes enable` without --exclude-prefix", excluded)
 	case request.Key != "" && wire.HasAnyPrefix(request.Key, excluded):
 		return wire.NewFailure(wire.Code_CODE_INVALID, "the changes of key %q are not retained, because the prefixes %q are excluded", request.Key, excluded)
+	case request.Key != "" && request.After == "" && request.SinceUs != 0 && request.SinceUs < retention.FindExclusionEnd(request.Key):
+		return newRetainedSinceFailure(retention.FindExclusionEnd(request.Key))
 	}
 	return nil
 }
