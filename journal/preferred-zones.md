@@ -13,3 +13,5 @@ The coordinator stays in the leaders' zone, and a leader sends entries to its ne
 
 **Result.** In the simulator, with round trips of 30, 50 and 70 ms, a commit in the preferred zone has a p50 of 33 to 35 ms and a settled p99 of 35 to 37. Losing that zone fails no transaction.
 Real processes were tested without delays, and no real wide-area network was used.
+
+**The question for separate machines.** Do real processes reach one quorum round trip plus 10 ms, and is a distant server taken for slow? The injected delay of one machine is the same for every pair of servers, so it cannot model zones.
