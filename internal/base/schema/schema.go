@@ -77,11 +77,11 @@ func Compile(text string) (*Schema, error) {
 	}
 	document, err := decodeValue(text, new(MaxValueSteps))
 	if err == nil {
-		err = findViolation(getDialect().Validate(document), "the keyword is unknown or not supported")
+		err = checkDialect(document)
 	}
 	var root *jsonschema.Schema
 	if err == nil {
-		root, err = compileDocument(newPatternCompiler(), document)
+		root, err = compileStrictly(document)
 	}
 	if err == nil && !countSteps(root, nil, 0, new(MaxValueSteps)) {
 		err = errors.New("its references form a cycle, or expand to too many subschemas")
@@ -90,6 +90,48 @@ func Compile(text string) (*Schema, error) {
 		return nil, fmt.Errorf("the schema is invalid: %w", err)
 	}
 	return &Schema{root}, nil
+}
+
+func checkDialect(document any) error {
+	return findViolation(getDialect().Validate(document), "the keyword is unknown or not supported")
+}
+
+var draft7Pattern = regexp.MustCompile(`^https?://json-schema\.org/draft-07/schema#?$`)
+
+// compileStrictly takes a document that has passed checkDialect. It gives every subschema the rules of that dialect,
+// because the library ignores the later keywords in an earlier draft, and lets "$ref" name any part of the document.
+func compileStrictly(document any) (*jsonschema.Schema, error) {
+	members, _ := document.(map[string]any)
+	if draft, _ := members["$schema"].(string); draft7Pattern.MatchString(draft) {
+		delete(members, "$schema")
+	}
+	compiler, sources := newPatternCompiler(), map[*jsonschema.Schema]map[string]any{}
+	var targets []*jsonschema.Schema
+	visitSubschema := func(context *jsonschema.CompilerContext, source map[string]any) (extension jsonschema.SchemaExt, _ error) {
+		s := context.Enqueue(nil)
+		if s.DraftVersion != 2020 {
+			return nil, errors.New(`"$schema" names neither draft 2020-12 nor, at the top level, draft-07`)
+		}
+		if sources[s] = source; s.Ref != nil {
+			targets = append(targets, s.Ref)
+		}
+		if s.UniqueItems {
+			s.UniqueItems, extension = false, uniqueItems{}
+		}
+		return extension, nil
+	}
+	compiler.RegisterVocabulary(&jsonschema.Vocabulary{URL: "qgraph:///vocabulary", Compile: visitSubschema})
+	compiler.AssertVocabs()
+	root, err := compileDocument(compiler, document)
+	for i := 0; i < len(targets) && err == nil; i++ {
+		if source, isUnchecked := sources[targets[i]]; isUnchecked {
+			delete(sources, targets[i])
+			if err = checkDialect(source); err != nil {
+				err = fmt.Errorf("in the target %q of a reference, %w", targets[i].Location, err)
+			}
+		}
+	}
+	return root, err
 }
 
 // pattern is a regular expression whose match takes at most instructionCount operations per byte.

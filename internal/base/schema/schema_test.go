@@ -72,18 +72,66 @@ func TestCompileRefuses(t *testing.T) {
 		`{"$ref": "file://` + path + `"}`:           `"/$ref"`,
 		`{"$schema": "file://` + path + `"}`:        "no URLLoader",
 		`{"$ref": "#/examples/0", "examples": [{"$ref": "file://` + path + `"}]}`: "no URLLoader",
-		`{"$ref": "#/$defs/absent"}`:                                 "not found",
-		`{"$dynamicRef": "#a"}`:                                      "not supported",
-		`{"allOf": [{"$ref": "#"}]}`:                                 "cycle",
-		`{"minimum": 1e9999}`:                                        "exponent",
-		`{"pattern": "(` + strings.Repeat("x", 200) + `){1000}"}`:    "instructions",
-		`{"title": "` + strings.Repeat("a", MaxDocumentBytes) + `"}`: "the limit is 65536",
+		`{"$ref": "#/$defs/absent"}`:                                  "not found",
+		`{"$ref": "#/x-a", "x-a": {"format": "regex"}}`:               `"/format"`,
+		`{"$ref": "#/x-a", "x-a": {"requird": ["b"]}}`:                `"/requird": the keyword is unknown`,
+		`{"$schema": "https://json-schema.org/draft/2019-09/schema"}`: "neither draft",
+		`{"$dynamicRef": "#a"}`:                                       "not supported",
+		`{"allOf": [{"$ref": "#"}]}`:                                  "cycle",
+		`{"minimum": 1e9999}`:                                         "exponent",
+		`{"pattern": "(` + strings.Repeat("x", 200) + `){1000}"}`:     "instructions",
+		`{"title": "` + strings.Repeat("a", MaxDocumentBytes) + `"}`:  "the limit is 65536",
 	} {
 		if _, err := Compile(text); !strings.Contains(fmt.Sprint(err), expected) {
 			t.Errorf("%.100s gives %v, expected %s", text, err, expected)
 		}
 	}
 	mustCompile(t, `{"$schema": "http://json-schema.org/draft-07/schema#", "items": {"$ref": "#/definitions/a"}, "definitions": {"a": {"type": "string"}}}`)
+}
+
+func TestDraft7DocumentIgnoresNoKeyword(t *testing.T) {
+	s := mustCompile(t, `{"$schema": "http://json-schema.org/draft-07/schema#", "$ref": "#/definitions/any", "definitions": {"any": true},
+		"prefixItems": [false], "dependentRequired": {"a": ["b"]}, "dependencies": {"c": ["b"]}, "minLength": 1}`)
+	for value, isValid := range map[string]bool{`[1]`: false, `{"a": 1}`: false, `{"c": 1}`: false, `""`: false, `{"a": 1, "b": 2, "c": 3}`: true} {
+		if err := s.Check(value, new(MaxValueSteps)); isValid != (err == nil) {
+			t.Errorf("%s gives %v, expected valid=%v", value, err, isValid)
+		}
+	}
+}
+
+func TestUniqueItems(t *testing.T) {
+	s := mustCompile(t, `{"items": {"uniqueItems": true}}`)
+	const distinct = `null, true, false, 0, 1, -1, 0.1, "", "1", "null", [], {}, [null], [[]], [[1], 2], [[1, 2]], ["a", "b"], ["a;\"1:b"], {"a": "b"}, {"a": 1, "b": 2}`
+	for added, expected := range map[string]string{
+		`2`: "<nil>", `null`: "items at 0 and 20", `-0.0`: "items at 3 and 20", `10e-1`: "items at 4 and 20", `"\u0031"`: "items at 8 and 20",
+		`{"b": 2.0, "a": 1}`: `at "/0": items at 19 and 20`,
+	} {
+		if err := s.Check("[["+distinct+", "+added+"], 5]", new(MaxValueSteps)); !strings.Contains(fmt.Sprint(err), expected) {
+			t.Errorf("the added element %s gives %v, expected %s", added, err, expected)
+		}
+	}
+}
+
+// buildSignedTuples returns an array of count distinct arrays, which differ only in the signs of their elements.
+func buildSignedTuples(count int) string {
+	tuples := make([]string, count)
+	for index := range tuples {
+		tuples[index] = "[" + strings.NewReplacer("0", "1,", "1", "-1,").Replace(fmt.Sprintf("%b", index)) + "1]"
+	}
+	return "[" + strings.Join(tuples, ",") + "]"
+}
+
+// Each comparison of two numbers allocates, so the allocations count the work.
+func TestUniqueItemsTakesLinearTime(t *testing.T) {
+	s, value, remainingSteps := mustCompile(t, `{"uniqueItems": true}`), buildSignedTuples(500), 0
+	allocationCount := testing.AllocsPerRun(1, func() {
+		if remainingSteps = MaxValueSteps; s.Check(value, &remainingSteps) != nil {
+			t.Error("distinct elements are refused")
+		}
+	})
+	if stepCount := MaxValueSteps - remainingSteps; int(allocationCount) > 10*stepCount {
+		t.Errorf("the check has %v allocations in %d steps, expected at most 10 per step", allocationCount, stepCount)
+	}
 }
 
 func repeatElements(element string, count int) string {
@@ -100,6 +148,7 @@ var costlyChecks = []struct {
 	{"subschemas", `{"items": {"allOf": ` + repeatElements(`{"minimum": 1}`, 1000) + `}}`, func(size int) string { return repeatElements("0", size) }, 100_000},
 	{"pattern", `{"pattern": "(a?){900}b"}`, func(size int) string { return `"` + strings.Repeat("a", size) + `"` }, 1_000_000},
 	{"enum", `{"items": {"enum": ` + repeatElements("2e499", 5000) + `}}`, func(size int) string { return repeatElements("1e499", size) }, 100_000},
+	{"unique", `{"uniqueItems": true}`, buildSignedTuples, 20_000},
 	{"errors", `{"items": {"type": "string"}}`, func(size int) string { return repeatElements("0", size) }, 500_000},
 }
 

@@ -18,8 +18,6 @@ const (
 	maxNesting = 8 * maxDepth
 	// The library's work for one subschema grows with the nesting.
 	nestingPerStep = 16
-	// The library compares the elements of an array in pairs, up to this length. It hashes those of a longer one.
-	maxPairedElements = 20
 )
 
 // countSteps subtracts an upper bound of the work of checking value against s, which may be nil. It returns false
@@ -117,9 +115,7 @@ func countOwnSteps(s *jsonschema.Schema, value any) (steps int) {
 		}
 		steps += lookupCount / 2
 	case []any:
-		if steps += len(value) / 2; s.UniqueItems && len(value) <= maxPairedElements {
-			steps += len(value) * measureValue(value)
-		} else if s.UniqueItems {
+		if steps += len(value) / 2; hasUniqueItems(s) {
 			steps += 2 * measureValue(value)
 		}
 	}
