@@ -14,8 +14,10 @@ type node struct {
 	// text is the value. Once isExpanded is set, only its first and last bytes, the brackets, are current.
 	text       string
 	isExpanded bool
-	children   []*node
-	members    map[string]*node // an object's children by name
+	// scanCount is the number of its former containers whose expansion has scanned text.
+	scanCount int
+	children  []*node
+	members   map[string]*node // an object's children by name
 }
 
 // expand fails unless n is an array, or an object whose members have distinct names.
@@ -26,6 +28,9 @@ func (n *node) expand() error {
 	if !isContainer(n.text) {
 		return fmt.Errorf("%.100s is no object or array", n.text)
 	}
+	if n.scanCount >= maxScanCount {
+		return fmt.Errorf("the patch enters over %d levels of one value", maxScanCount)
+	}
 	items := splitItems(n.text)
 	nodes := make([]node, len(items))
 	n.children, n.isExpanded = make([]*node, len(items)), true
@@ -33,7 +38,7 @@ func (n *node) expand() error {
 		n.members = make(map[string]*node, len(items))
 	}
 	for index, each := range items {
-		nodes[index] = node{quotedName: each.quotedName, text: each.text}
+		nodes[index] = node{quotedName: each.quotedName, text: each.text, scanCount: n.scanCount + 1}
 		n.children[index] = &nodes[index]
 		if n.members == nil {
 			continue

@@ -16,6 +16,8 @@ const (
 	MaxPatchOperations = 1000
 	// maxPatchDepth limits the tokens of a pointer, and the nesting of a tested value. Each level is scanned once more.
 	maxPatchDepth = 64
+	// maxScanCount allows the deepest test at the longest path. Moves could otherwise descend by that path in each operation.
+	maxScanCount = 2 * maxPatchDepth
 )
 
 // ErrPatchFailed reports a well-formed patch that does not apply to the value.

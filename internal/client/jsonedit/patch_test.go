@@ -105,3 +105,17 @@ func BenchmarkPatch(b *testing.B) {
 		})
 	}
 }
+
+func TestMovesCannotRescanAValueWithoutLimit(t *testing.T) {
+	value := strings.Repeat("[", 1000) + strings.Repeat("]", 1000)
+	move := `{"op": "move", "path": "", "from": "` + strings.Repeat("/0", maxPatchDepth) + `"}`
+	for moveCount, expected := range map[int]string{2: "<nil>", 3: "patch[2], move of \"\": the patch enters over 128 levels"} {
+		patch, err := ParsePatch([]byte("[" + strings.Repeat(move+",", moveCount-1) + move + "]"))
+		if err == nil {
+			_, err = patch.Apply([]byte(value))
+		}
+		if !strings.Contains(fmt.Sprint(err), expected) {
+			t.Errorf("%d moves give %v, expected %s", moveCount, err, expected)
+		}
+	}
+}
