@@ -2,6 +2,7 @@
 package languages
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -12,10 +13,12 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
+	"github.com/dalmoor-freight/qgraph/internal/net/auth"
 	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
 )
 
@@ -50,9 +53,29 @@ func TestPythonClient(t *testing.T) {
 	local := clustertest.Start(t, threeServers)
 	runQGraph(t, local, "changes", "enable")
 	runQGraph(t, local, "function", "deploy", "../e2e/testdata/calls")
-	command := exec.CommandContext(t.Context(), "python3", "-B", "-W", "error", "-m", "unittest", "tests/test_client.py")
+	runPythonTests(t, local, "tests/test_client.py")
+}
+
+func TestPythonClientWithARangeRight(t *testing.T) {
+	requireProgram(t, "python3", "-c", "from typing import Self")
+	config := threeServers
+	config.TLS = true
+	local := clustertest.Start(t, config)
+	leeds := auth.Range{Prefix: "shipment/", Where: map[string][]string{"depot": {`"leeds"`}}}
+	adminToken, adminErr := local.GetIssuer().IssueToken("operator", auth.Rights{Admin: true}, time.Hour)
+	dispatcherToken, err := local.GetIssuer().IssueToken("carol", auth.Rights{Ranges: []auth.Range{leeds}, Write: []string{"note/"}}, time.Hour)
+	if err := errors.Join(adminErr, err); err != nil {
+		t.Fatal(err)
+	}
+	runPythonTests(t, local, "tests/test_tls.py",
+		"QGRAPH_TLS_CA="+local.GetIssuer().GetTrustPath(), "ADMIN_TOKEN="+adminToken, "DISPATCHER_TOKEN="+dispatcherToken)
+}
+
+func runPythonTests(t *testing.T, local *devcluster.Cluster, path string, variables ...string) {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), "python3", "-B", "-W", "error", "-m", "unittest", path)
 	command.Dir = "../../clients/python"
-	command.Env = append(os.Environ(), "QGRAPH_URLS="+local.GetURL(0)+","+local.GetURL(1)+","+local.GetURL(2))
+	command.Env = append(append(os.Environ(), variables...), "QGRAPH_URLS="+local.GetURL(0)+","+local.GetURL(1)+","+local.GetURL(2))
 	if output, err := command.CombinedOutput(); err != nil || strings.Contains(string(output), "Warning") {
 		t.Fatalf("%v\n%s", err, output)
 	}

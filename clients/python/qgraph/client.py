@@ -122,9 +122,11 @@ class Client:
             transaction = Transaction(self._transport, deadline, is_read_only)
             try:
                 result = function(transaction)
+                transaction._check_reads()
             except Exception:
                 # The reads of a run can be from different states, so an exception counts only if they were consistent.
                 if not (conflict := self._find_conflict(transaction._finish(discards_writes=True), "", deadline)):
+                    transaction._check_reads()
                     raise
             else:
                 if not (conflict := self._find_conflict(transaction._finish(discards_writes=False), annotation, deadline)):
@@ -141,6 +143,10 @@ class Client:
         except QGraphError as error:
             if error.failure.get("failedConditions"):
                 return error
+            # A condition is denied once its object has left the credential's range. A write may be denied too.
+            if error.code == "permission_denied" and request and request["conditions"]:
+                if not request["operations"] or self._find_conflict({**request, "operations": []}, "", deadline):
+                    return error
             raise
         return None
 
@@ -151,18 +157,27 @@ class Client:
         key = caller_key or uuid.uuid4().hex
         request = {**request, "idempotencyKey": key}
         backoff, timeout_seconds, may_have_committed = Backoff(deadline), 2 * FIRST_TIMEOUT_SECONDS, False
+        is_in_flight = False
+
+        def record_send() -> None:
+            nonlocal is_in_flight
+            is_in_flight = True
+
         try:
             while True:
                 start = time.monotonic()
                 try:
-                    return self._transport.send_once(path, request, min(timeout_seconds, deadline - start))
+                    return self._transport.send_once(path, request, min(timeout_seconds, deadline - start), record_send)
                 except QGraphError as error:
                     may_have_committed |= isinstance(error, UnknownOutcomeError)
+                    is_in_flight = False
                     if not error.is_transient:
                         raise
                     backoff.wait_or_raise(error)
                 timeout_seconds = max(timeout_seconds, 2 * (time.monotonic() - start))
         except Exception as error:  # also one of the token function
+            if is_in_flight:  # a signal handler has raised it, such as for a task's time limit, so resolving must not delay it
+                raise PendingError(key) from error
             if not may_have_committed:
                 raise
             # An earlier request may still be on its way. Resolving cancels the key, which the caller may need for a retry.

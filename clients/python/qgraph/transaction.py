@@ -97,12 +97,17 @@ class Transaction:
     def _finish(self, discards_writes: bool) -> Message | None:
         """End the run, and return the request that commits or validates it. One read request alone needs no validation."""
         self._is_finished = True
-        if self._read_error:
-            raise self._read_error
+        # A denial can depend on an object, which may have left a range since an earlier read. Any other failure needs no validation.
+        if self._read_error and (self._read_error.code != "permission_denied" or not self._conditions):
+            return None
         operations = [] if discards_writes else self._operations
         if not operations and self._request_count <= 1:
             return None
         return {"conditions": self._conditions, "operations": operations}
+
+    def _check_reads(self) -> None:
+        if self._read_error:
+            raise self._read_error
 
     def _check_active(self) -> None:
         if self._is_finished:

@@ -55,9 +55,12 @@ class Transport:
             while connection := self._take_idle_connection(index):
                 connection.close()
 
-    def send_once(self, path: str, request: Message, timeout_seconds: float) -> Message:
-        """Send request at most once. Raise UnknownOutcomeError if it may have taken effect."""
-        index, connection, response = self._start_request(path, request, timeout_seconds, is_stream=False)
+    def send_once(self, path: str, request: Message, timeout_seconds: float, before_send: Callable[[], None] | None = None) -> Message:
+        """Send request at most once. Raise UnknownOutcomeError if it may have taken effect.
+
+        before_send is called once the request is encoded and its connection is open.
+        """
+        index, connection, response = self._start_request(path, request, timeout_seconds, False, before_send)
         try:
             message: Message = json.loads(response.read())
         except (*CONNECTION_ERRORS, ValueError) as cause:
@@ -87,7 +90,7 @@ class Transport:
         self._leave_server(self._server_index)
 
     def _start_request(
-        self, path: str, request: Message, timeout_seconds: float, is_stream: bool
+        self, path: str, request: Message, timeout_seconds: float, is_stream: bool, before_send: Callable[[], None] | None = None
     ) -> tuple[int, http.client.HTTPConnection, http.client.HTTPResponse]:
         body, headers = encode_json(request).encode(), {"Content-Type": "application/json"}
         timeout_seconds = max(0.001, min(timeout_seconds, _MAX_SERVER_TIMEOUT_SECONDS))
@@ -96,11 +99,16 @@ class Transport:
         else:
             headers["Connect-Timeout-Ms"] = str(round(timeout_seconds * 1000))
         if self._token is not None:
-            headers["Authorization"] = "Bearer " + (self._token() if callable(self._token) else self._token)
+            token = self._token() if callable(self._token) else self._token
+            if not (token.isascii() and token.isprintable()):
+                raise ValueError("token has a line break, or another character that is not printable ASCII")
+            headers["Authorization"] = "Bearer " + token
         index = self._server_index
         connection = self._acquire_connection(index, timeout_seconds)
         try:
             connection.sock.settimeout(timeout_seconds + _RESPONSE_MARGIN_SECONDS)
+            if before_send:
+                before_send()
             connection.request("POST", f"{self._urls[index].path.rstrip('/')}/v1/{path}", body, headers)
             response = connection.getresponse()
             if response.status == http.HTTPStatus.OK:
@@ -108,6 +116,9 @@ class Transport:
             error = _parse_error_response(response)
         except CONNECTION_ERRORS as cause:
             raise self._abandon_connection(index, connection, cause) from cause
+        except BaseException:  # from a signal handler
+            connection.close()
+            raise
         self._idle_connections[index].append(connection)
         if error.is_transient:
             self._leave_server(index)

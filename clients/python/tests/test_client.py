@@ -7,6 +7,7 @@ import os
 import pathlib
 import queue
 import re
+import signal
 import threading
 import unittest
 from concurrent.futures import ThreadPoolExecutor
@@ -210,6 +211,27 @@ class ClientTest(unittest.TestCase):
             self.assertEqual(self.client.resolve(caught.exception.idempotency_key), b"")
         self.assertEqual(self.get_json(self.key), 1)
         self.assertIsNone(self.client.resolve("never sent"))
+
+    def test_exception_of_a_signal_handler_is_no_definite_failure(self):
+        is_handled = threading.Event()
+
+        def raise_error(*_):
+            raise RuntimeError("the task has exceeded its time limit")
+
+        def send_signal():
+            signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+            is_handled.wait()
+
+        self.addCleanup(signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, raise_error))
+        with FaultyProxy(send_signal) as proxy, qgraph.Client(proxy.url) as client:
+            try:
+                with self.assertRaises(qgraph.PendingError) as caught:
+                    client.update(lambda tx: tx.put_json(self.key, 1))
+            finally:
+                is_handled.set()
+        self.assertIsInstance(caught.exception.__cause__, RuntimeError)
+        self.assertEqual(forward_request(*proxy.withheld_requests[0])[0], 200)
+        self.assertEqual(self.client.resolve(caught.exception.idempotency_key), b"")
 
     def test_failover(self):
         with FaultyProxy() as stopped:
