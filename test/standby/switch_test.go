@@ -85,6 +85,7 @@ func TestPromotionOfAPausedPrimaryCancelsTheSwitch(t *testing.T) {
 	primary, standby, _ := startPair(t)
 	client := connectClient(t, primary)
 	primary.expectSuccess("changes", "consumer", "create", "slow")
+	primary.expectSuccess("changes", "consumer", "create", "complete", "--prefix=invoice/")
 	// The consumer's worker lets the switch begin, and then keeps it from finishing.
 	stopWorkers := startWorkers(t, func(ctx context.Context) {
 		_ = client.Consume(ctx, "slow", qgraph.ConsumeOptions{}, func([]qgraph.CommittedTransaction) error { // until ctx ends
@@ -106,6 +107,12 @@ func TestPromotionOfAPausedPrimaryCancelsTheSwitch(t *testing.T) {
 	stopWorkers()
 	primary.expectFailure("no writes during a switch", "put", "key", "refused")
 	primary.expectValue("key", "before the pause")
+	// The switch may have found that consumer complete already, and would lose the reset.
+	resetCtx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if _, err := client.ResetConsumer(resetCtx, "complete", qgraph.ConsumerOptions{After: qgraph.CursorEarliest, Prefixes: []string{"invoice/"}}); err == nil {
+		t.Error("a paused primary has reset a consumer")
+	}
 
 	primary.expectSuccess("cluster", "promote")
 	primary.expectSuccess("put", "key", "after the cancellation")

@@ -185,8 +185,9 @@ func hasSameDelivery(a, b *wire.Consumer) bool {
 	return slices.Equal(a.Prefixes, b.Prefixes) && slices.Equal(a.ExcludedPrefixes, b.ExcludedPrefixes) && a.IsShared == b.IsShared && a.PartitionCount == b.PartitionCount
 }
 
+// hasSameDefinition is false after a reset too, so that a paused primary refuses that (R1). A backup resets its consumer to advance it.
 func hasSameDefinition(a, b *wire.Consumer) bool {
-	return a.Name == b.Name && a.Owner == b.Owner && hasSameDelivery(a, b) && a.IsBackup == b.IsBackup
+	return a.Name == b.Name && a.Owner == b.Owner && hasSameDelivery(a, b) && a.IsBackup == b.IsBackup && (a.IsBackup || a.Version == b.Version)
 }
 
 // storeTable commits stored in place of item or, if they are equal, validates item.
