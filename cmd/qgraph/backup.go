@@ -14,6 +14,7 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/backup"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/connpool"
 	"github.com/dalmoor-freight/qgraph/internal/client/session"
 )
 
@@ -24,7 +25,7 @@ type dataAction func(ctx context.Context, connected *session.Session, arguments 
 func setDataAction(command *cobra.Command, action dataAction) {
 	connection := addConnectionFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		connected, err := connection.connectSession(command.Context(), command.Name() == "restore")
+		connected, err := connectDataSession(command, connection)
 		if err != nil {
 			return err
 		}
@@ -32,6 +33,24 @@ func setDataAction(command *cobra.Command, action dataAction) {
 		return runWithProgress(command, func(progress *progressPrinter) (string, error) {
 			return action(command.Context(), connected, arguments, progress)
 		})
+	}
+}
+
+// connectDataSession lets a continuous backup wait while its cluster is a standby, or refuses applications for another reason.
+func connectDataSession(command *cobra.Command, connection *connectionFlags) (*session.Session, error) {
+	isContinuous, _ := command.Flags().GetBool("continuous") // false for a command without that flag
+	for isFirst := true; ; isFirst = false {
+		connected, err := connection.connectSession(command.Context(), command.Name() == "restore")
+		if _, isRefused := errors.AsType[connpool.RefusalError](err); !isRefused || !isContinuous {
+			return connected, err
+		} else if isFirst {
+			command.PrintErrln("waiting:", err)
+		}
+		select {
+		case <-time.After(time.Second):
+		case <-command.Context().Done():
+			return nil, err
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package standby
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -67,4 +68,33 @@ func TestConsumerContinuesAfterAnImmediateSwitchBack(t *testing.T) {
 		sites[1].waitForRole("a standby", func(role status.ClusterRole) bool { return role.Name == status.RoleStandby })
 		sites[1].expectSuccess("cluster", "promote")
 	}
+}
+
+func TestContinuousBackupOfEachSiteHasTheOthersCommits(t *testing.T) {
+	north, south, _ := startPair(t)
+	archivePaths := map[site]string{north: t.TempDir(), south: t.TempDir()}
+	for s, path := range archivePaths {
+		s.startCommand("backup", "--continuous", path)
+	}
+	waitUntilArchived := func(s site, expectedKeys ...string) {
+		waitUntil(t, func() error {
+			output, err := s.runCommand("export", "--archive", archivePaths[s], "--as-of=latest")
+			var keys []string
+			for line := range strings.Lines(output) {
+				keys = append(keys, gjson.Get(line, "key").Str)
+			}
+			if slices.Sort(keys); err == nil && !slices.Equal(keys, expectedKeys) {
+				return fmt.Errorf("the archive has the keys %q, expected %q", keys, expectedKeys)
+			}
+			return err
+		})
+	}
+	waitUntilArchived(north, "key")
+	south.expectSuccess("cluster", "promote")
+	south.expectSuccess("put", "south", "")
+	waitUntilArchived(south, "key", "south")
+	north.waitUntilCurrent()
+	north.expectSuccess("cluster", "promote")
+	north.expectSuccess("put", "north", "")
+	waitUntilArchived(north, "key", "north", "south")
 }

@@ -14,13 +14,13 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/net/transport"
 )
 
-// refusalError says why a cluster serves no application: it has an unfinished restore, or is a standby or fenced.
-type refusalError string
+// RefusalError says why a cluster serves no application: it has an unfinished restore, or is a standby or fenced.
+type RefusalError string
 
-func (e refusalError) Error() string { return string(e) }
+func (e RefusalError) Error() string { return string(e) }
 
 func isRefusal(err error) bool {
-	_, found := errors.AsType[refusalError](err)
+	_, found := errors.AsType[RefusalError](err)
 	return found
 }
 
@@ -70,7 +70,7 @@ func (t dialTarget) checkWelcome(address string, welcome *wire.Welcome) error {
 	case welcome.ClusterId == 0 || welcome.ShardCount == 0:
 		return fmt.Errorf("server %s has no cluster yet; run qgraph init", address)
 	case welcome.IsRestoring:
-		return refusalError(cmp.Or(welcome.Refusal, wire.UnfinishedRestoreMessage))
+		return RefusalError(cmp.Or(welcome.Refusal, wire.UnfinishedRestoreMessage))
 	case welcome.ClusterId != t.clusterID && welcome.IsUnpromotedCopy() && slices.Contains(welcome.ListAncestors(), t.clusterID):
 		return fmt.Errorf("server %s belongs to a copy of cluster %016x that is not promoted", address, t.clusterID)
 	case t.clusterID != 0 && welcome.ClusterId != t.clusterID && !isSuccessor:
