@@ -15,3 +15,13 @@ The coordinator stays in the leaders' zone, and a leader sends entries to its ne
 Real processes were tested without delays, and no real wide-area network was used.
 
 **The question for separate machines.** Do real processes reach one quorum round trip plus 10 ms, and is a distant server taken for slow? The injected delay of one machine is the same for every pair of servers, so it cannot model zones.
+
+**The answer** (c6b9db26). Six virtual machines of 3 cores, two in each zone, with added round trips of 30, 50 and 70 ms. A driver in the first zone ran `bench regional --rate 500 --clients 8` on the small fleet, for 10 s each time.
+Three rounds alternated both settings, but only the output of the last three runs was kept.
+
+| preferred zones | p50 ms | p99 ms | misses |
+|---|--:|--:|--:|
+| none | 93.7 | 330 | 0 |
+| the driver's, and then the one 30 ms away | 35.3; 35.6 | 49.7; 49.7 | 0 |
+
+So the median is one quorum round trip plus 6 ms. The invariants held, and all six servers were ready at the end. The loss of a zone was not tried on these machines.
