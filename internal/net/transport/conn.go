@@ -53,7 +53,7 @@ type Options struct {
 	ClusterID uint64
 	// MaxFrameBytes limits a received payload. Zero means DefaultMaxFrameBytes, or 1 GiB in a Mesh.
 	MaxFrameBytes int
-	// MaxQueueBytes limits unwritten frames; one frame may cross it. Zero means DefaultMaxQueueBytes.
+	// MaxQueueBytes limits unwritten frames, apart from one large one (queueLimit); one frame may cross it. Zero means DefaultMaxQueueBytes.
 	MaxQueueBytes int
 	// FrameTimeout closes the connection if a frame, or the next FrameProgressBytes of it, take longer to arrive. Zero
 	// means no limit.
@@ -102,6 +102,7 @@ type Conn struct {
 	mutex       sync.Mutex
 	queue       []queuedFrame
 	queuedBytes int // includes the frames that the writer has taken and not yet written
+	queueLimit  queueLimit
 	flushing    bool
 	err         error
 	// newRejection builds the answer to a bad frame; nil means none. rejection is the cause once one is sent.
@@ -153,7 +154,7 @@ func (c *Conn) enqueue(frame queuedFrame) error {
 		c.mutex.Unlock()
 		return cmp.Or(err, net.ErrClosed)
 	}
-	if queuedBytes := c.queuedBytes; queuedBytes >= c.options.MaxQueueBytes {
+	if queuedBytes := c.queuedBytes; !c.queueLimit.admitFrame(frame.size, queuedBytes, c.options.MaxQueueBytes) {
 		c.mutex.Unlock()
 		return c.fail(fmt.Errorf("%w: %d bytes wait for %s", ErrQueueFull, queuedBytes, c.RemoteAddr()))
 	}

@@ -196,6 +196,19 @@ func TestQueuedFramesShareOneWrite(t *testing.T) {
 	}
 }
 
+func TestOneFrameAboveTheQueueLimitLeavesRoomForOthers(t *testing.T) {
+	left, right := net.Pipe()
+	defer func() { _ = right.Close() }()
+	conn := NewConn(left, Options{MaxQueueBytes: 10_000})
+	large := &wire.Response{Feed: &wire.FeedResponse{Page: make([]byte, 20_000)}}
+	for _, message := range []Message{large, new(wire.PeerBatch), large} {
+		requireNoError(t, conn.Send(message))
+	}
+	if err := conn.Send(new(wire.PeerBatch)); !errors.Is(err, ErrQueueFull) {
+		t.Errorf("Send returned %v after two large frames, expected ErrQueueFull", err)
+	}
+}
+
 func TestFullQueueClosesTheConnection(t *testing.T) {
 	left, right := net.Pipe()
 	defer func() { _ = right.Close() }()

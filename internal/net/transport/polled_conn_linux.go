@@ -40,6 +40,7 @@ type polledConn struct {
 	writtenEnd  int     // the prefix of output that the socket has
 	dueEnd      int     // the prefix of output that may be written
 	delays      []frameDelay
+	queueLimit  queueLimit
 	isRequested bool // the poller will call writeOutput
 	isQueued    bool // in the poller's queue of writes
 	isWriting   bool // a goroutine is in writeOutputLocked, and will see further output
@@ -81,10 +82,11 @@ func (p *polledConn) sendLocked(message Message) error {
 	if p.output == nil {
 		p.output = writeBuffers.Get().(*[]byte)
 		*p.output = (*p.output)[:0]
-	} else if queuedBytes := len(*p.output) - p.writtenEnd; queuedBytes >= c.options.MaxQueueBytes {
-		return c.fail(fmt.Errorf("%w: %d bytes wait for %s", ErrQueueFull, queuedBytes, c.RemoteAddr()))
 	}
 	size := message.SizeVT()
+	if queuedBytes := len(*p.output) - p.writtenEnd; !p.queueLimit.admitFrame(size, queuedBytes, c.options.MaxQueueBytes) {
+		return c.fail(fmt.Errorf("%w: %d bytes wait for %s", ErrQueueFull, queuedBytes, c.RemoteAddr()))
+	}
 	output, err := appendFrame(*p.output, message, size)
 	if err != nil {
 		return c.fail(err)
