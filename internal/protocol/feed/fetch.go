@@ -54,6 +54,7 @@ type fetcher struct {
 	nextPollAt  time.Duration
 	nextRetryAt time.Duration
 	activeCount int
+	weights     leaderWeights
 }
 
 // fetch is one request to every leader.
@@ -66,6 +67,7 @@ type fetch struct {
 	startedAt    time.Duration
 	pendingCount int
 	changes      []*wire.ShardChanges
+	rates        []changeRate
 
 	// The results are those of wire.ShardChangesResponse, for all shards.
 	failure                              *wire.Failure
@@ -138,8 +140,8 @@ func (f *fetcher) startFetch(started *fetch) {
 	}
 	started.pendingCount = len(shardsByLeader)
 	fetchBytes := min(max(f.set.getShareBytes()/chunksPerShare, f.PageBytes), maxFetchPageCount*f.PageBytes)
-	maxBytes := max(fetchBytes/len(shardsByLeader), f.PageBytes/8)
 	for _, leader := range slices.Sorted(maps.Keys(shardsByLeader)) {
+		maxBytes := max(fetchBytes/len(shardsByLeader), f.PageBytes/8, min(f.weights.divideBudget(fetchBytes, leader), f.PageBytes))
 		request := &wire.ShardChangesRequest{
 			Shards: shardsByLeader[leader], After: started.after, Through: started.limit, Filter: f.filter,
 			MaxBytes: uint32(maxBytes), MayOmitSystemKeys: !f.isComplete,
@@ -157,7 +159,11 @@ func (f *fetcher) addResponse(started *fetch, leader uint32, response *wire.Resp
 	received, failure := response.Feed.GetShardChanges(), response.Failure
 	switch failure.GetCode() {
 	case wire.Code_CODE_UNSPECIFIED:
-		started.changes = append(started.changes, received.Shards...)
+		rate := changeRate{leader: leader, through: received.Through}
+		for _, shard := range received.Shards {
+			rate.byteCount += len(shard.Changes)
+		}
+		started.changes, started.rates = append(started.changes, received.Shards...), append(started.rates, rate)
 		started.highestTime = max(started.highestTime, received.HighestTime)
 		started.unretainedTime = max(started.unretainedTime, received.UnretainedTime)
 		if received.Through < started.through {
@@ -208,6 +214,7 @@ func (f *fetcher) addChunk(added *chunk) {
 
 func (f *fetcher) finishFetch(finished *fetch) {
 	f.fetches, f.activeCount = slices.DeleteFunc(f.fetches, func(other *fetch) bool { return other == finished }), f.activeCount-1
+	f.weights.recordFetch(finished)
 	if finished.failure != nil {
 		f.nextRetryAt = f.Process.Now + retryInterval
 	} else if !finished.isTruncated {

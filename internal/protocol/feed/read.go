@@ -15,6 +15,9 @@ import (
 // stallTimeout is how long a read tries to reach the end of the feed, unless it may wait longer.
 const stallTimeout = 3 * time.Second
 
+// maxFillTime is how long a polling read that is behind the end of the feed adds to its first transactions, unless its wait is shorter.
+const maxFillTime = 250 * time.Millisecond
+
 // No change follows endOfTime, so a fetch from there only gets the shards' times.
 const endOfTime committime.Time = math.MaxInt64
 
@@ -29,7 +32,7 @@ type read struct {
 	limit           int // 0: none
 	// wait is how long to stay at the end for a first transaction.
 	wait time.Duration
-	// isPolling makes the read return with its first transactions, and share the periodic fetches at the end.
+	// isPolling makes the read return once it has transactions (but see maxFillTime), and share the periodic fetches at the end.
 	isPolling   bool
 	isAbandoned func() bool
 	// visit, unless it is nil, takes each selected transaction instead of encodings.
@@ -48,6 +51,7 @@ type read struct {
 	earlierFetchCount     uint64
 	endTime, resolvedTime committime.Time // 0: unknown
 	hasAdvanced           bool
+	isBehind              bool // changes after position are resolved, and the last fetch has succeeded
 	stallCause            *wire.Failure
 }
 
@@ -83,9 +87,10 @@ func (r *read) advance() {
 	}
 	elapsed := f.Process.Now - r.startedAt
 	isStalled := elapsed >= max(r.wait, stallTimeout) || r.isAbandoned != nil && r.isAbandoned()
+	isFilling := r.isBehind && r.transactionCount != r.limit && elapsed < min(r.wait, maxFillTime)
 	r.hasMore = !isAtEnd
 	switch {
-	case isFull, r.transactionCount > 0 && (isAtEnd || r.isPolling), isAtEnd && (elapsed >= r.wait || r.isBounded()), isStalled && (isAtEnd || r.hasAdvanced):
+	case isFull, r.transactionCount > 0 && (isAtEnd || r.isPolling && !isFilling), isAtEnd && (elapsed >= r.wait || r.isBounded()), isStalled && (isAtEnd || r.hasAdvanced):
 		if r.hasMore && r.transactionCount > 0 {
 			f.readAhead(r.position.GetCompleteTime(), r.through.Time)
 		}
@@ -125,7 +130,7 @@ func (r *read) selectCached() (isFull bool) {
 			}
 			r.position = next.cursor
 		}
-		r.position, r.resolvedTime, r.hasAdvanced = end, max(r.resolvedTime, c.through), true
+		r.position, r.resolvedTime, r.hasAdvanced, r.isBehind = end, max(r.resolvedTime, c.through), true, c.isTruncated
 	}
 	return false
 }
@@ -146,7 +151,7 @@ func (r *read) addTransaction(selected transaction) bool {
 
 func (r *read) handleFetch(finished *fetch) {
 	after, isCurrent := r.position.GetCompleteTime(), finished.number > r.earlierFetchCount
-	switch r.stallCause = finished.failure; {
+	switch r.stallCause, r.isBehind = finished.failure, false; {
 	case finished.failure != nil:
 	case finished.unretainedTime > after && r.keyword == feedcursor.Earliest:
 		if failure := r.checkRetainedSince(finished.unretainedTime); failure != nil {

@@ -1,0 +1,24 @@
+# A reader behind the end of the feed advanced by a fraction of a page
+
+- **Found by** `TestSeeds` at 0d4a710e: seeds 1344, 1532, 1657 and 2159 of 3,000 did not reach the end of the feed within 30 s. No reader was stuck, and no answer was wrong.
+- **First cause.** Every leader got an equal part of a fetch's bytes, and the chunk ends where the first has used its part. With the changes on one of eight
+  leaders, a round trip advanced by an eighth of a page. In seed 1344 one pass over the feed took over 20 s.
+- **Second cause.** A waiting read returned with its first chunk. A lagging partition therefore paid a lease and a commit of its cursor for each such fraction: often one transaction in the other three seeds.
+- **Fix.** While a fetcher is behind, a leader's budget follows its part of the recent chunks, up to one page and never below the equal part. A waiting read that is behind
+  fills its page, for at most 250 ms. Nothing changes at the end of the feed.
+
+| 200 transactions on one of 8 leaders, pages of 16 KiB | before | after |
+|---|---|---|
+| Fetches of a read without a wait, which only the budgets affect | 51 | 13 |
+| Transactions in the first batch of a partition, with a limit of 10 | 4 | 10 |
+
+The four seeds pass at 0d4a710e with this change, although it also changes their schedules. It was not measured on real servers.
+
+## Rejected without a measurement
+
+- The whole budget for the leader that has ended the last fetch: under an even load some leader always has, and the excess of its response is discarded.
+- Weights at the end of the feed too: a leader counts requested bytes against its limit of 128 pages, so it would refuse polls that need almost none.
+
+## Next
+
+Leaders send the changes of system keys, such as idempotency records and the index catalog, to readers that discard them. Those use up the budget too.
