@@ -7,16 +7,29 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
 	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // A follower outside the primary quorum gets its entries late, and the other follower has dropped them by then.
 func TestFailoverNeedsNoCheckpointForADeferredFollower(t *testing.T) {
 	t.Parallel()
-	var violation error
+	knownbug.ExpectFailure(t, commitAfterDeferralAndFailover(t, 256))
+}
+
+// It also shows that the short log, and not the blocked link, fails the test above.
+func TestFailoverCatchesUpADeferredFollowerFromTheLog(t *testing.T) {
+	t.Parallel()
+	if err := commitAfterDeferralAndFailover(t, node.DefaultLimits(64<<20).LogBytes); err != nil {
+		t.Error(err)
+	}
+}
+
+// commitAfterDeferralAndFailover returns the first error of that commit in 10 seeds.
+func commitAfterDeferralAndFailover(t *testing.T, logBytes int) (violation error) {
 	for seed := uint64(1); seed <= 10 && violation == nil; seed++ {
 		s := newQuietSimulation(seed, nil, 2)
-		s.config.limits.LogBytes, s.config.limits.TransferChunkBytes, s.config.limits.TransferBufferBytes = 256, 128, 1024
+		s.config.limits.LogBytes, s.config.limits.TransferChunkBytes, s.config.limits.TransferBufferBytes = logBytes, 128, 1024
 		result := s.runScript(func() {
 			for index := range 60 {
 				putObjects := func(tx *txn.Tx) (err error) {
@@ -42,5 +55,5 @@ func TestFailoverNeedsNoCheckpointForADeferredFollower(t *testing.T) {
 			t.Fatalf("seed %d: %v", seed, result.Err)
 		}
 	}
-	knownbug.ExpectFailure(t, violation)
+	return violation
 }

@@ -97,6 +97,7 @@ var rarePaths = []string{
 	"speculative_reads", "sim_overwritten_reads", "sim_relayed_watch_pushes", "watch_frames", "watch_reloads", "live_query_skipped_cuts", "live_query_rewound_pages", "sim_watches_without_index",
 	"index_entry_refusals", "catalog_refusals", "sim_index_audits", "sim_indexes_ready", "sim_indexes_failed", "sim_schemas_valid", "sim_schemas_invalid",
 	"feed_transactions", "expired_feed_leases", "copied_change_bytes", "sim_expired_cursors", "sim_expiries_for_age", "sim_expiries_for_size", "sim_batch_members_in_feed", "sim_overlapping_leases",
+	"sim_partition_leases", "sim_selected_transactions", "sim_previous_values",
 	"background_requests", "spread_commits", "sim_direct_calls", "sim_detours",
 	"calls_forwarded", "calls_refused", "sim_call_batches",
 	"sim_servers_joined", "sim_servers_removed", "sim_servers_forgotten", "sim_forgets_refused", "sim_forgets_deferred",

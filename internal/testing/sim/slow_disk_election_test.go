@@ -64,9 +64,14 @@ func TestElectionWaitsForTheSlowDiskThatItsQuorumNeeds(t *testing.T) {
 // With the simulator's small limits, the slow server also lacks entries that the others have dropped.
 func TestElectionSucceedsWhenItsQuorumNeedsASlowDisk(t *testing.T) {
 	t.Parallel()
-	var violations []error // it depends on the schedule which of the outages has one
-	for _, outage := range slowDiskOutages {
-		violations = append(violations, outage.findLeaderlessShard(t, configureSize(5, 2, 16)))
+	configureDrawnLimits := configureSize(5, 2, 16)
+	configureSmallestLimits := func(c *config) { // with the others, the outage of two servers rarely has a violation
+		configureDrawnLimits(c)
+		c.limits.LogBytes, c.limits.TransferChunkBytes, c.limits.TransferBufferBytes = 256, 128, 1024
 	}
-	knownbug.ExpectFailure(t, errors.Join(violations...))
+	for name, outage := range slowDiskOutages {
+		t.Run(name, func(t *testing.T) {
+			knownbug.ExpectFailure(t, errors.Join(outage.findLeaderlessShard(t, configureDrawnLimits), outage.findLeaderlessShard(t, configureSmallestLimits)))
+		})
+	}
 }
