@@ -135,18 +135,20 @@ class Client:
 
     def _find_conflict(self, request: Message | None, annotation: str, deadline: float) -> QGraphError | None:
         """Commit request, if any. Return the error if one of its conditions has failed."""
+        if not request:
+            return None
         try:
-            if request and request["operations"]:
+            if request["operations"]:
                 self._commit_once("commit", {**request, "annotation": annotation}, deadline, None)
-            elif request:
+            else:
                 self._transport.send_until_answered("commit", request, deadline)
         except QGraphError as error:
             if error.failure.get("failedConditions"):
                 return error
             # A condition is denied once its object has left the credential's range. A write may be denied too.
-            if error.code == "permission_denied" and request and request["conditions"]:
-                if not request["operations"] or self._find_conflict({**request, "operations": []}, "", deadline):
-                    return error
+            may_be_stale = error.code == "permission_denied" and request["conditions"]
+            if may_be_stale and (not request["operations"] or self._find_conflict({**request, "operations": []}, "", deadline)):
+                return error
             raise
         return None
 
