@@ -90,6 +90,7 @@ func TestRangeRights(t *testing.T) {
 	t.Run("totals_and_roots", c.testTotalsAndRoots)
 	t.Run("arrays_and_partitions", c.testArraysAndPartitions)
 	t.Run("raw_requests", c.testRawRequests)
+	t.Run("invalidations", c.testInvalidations)
 	t.Run("claims", c.testClaims)
 	t.Run("transfers", c.testTransfers)
 	t.Run("recreated_index", c.testRecreatedIndex)

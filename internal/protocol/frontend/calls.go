@@ -205,13 +205,27 @@ func (g *callGroup) takeItems(c *call, response *wire.ShardResponse) {
 		g.response.Items = g.appendItems(g.response.Items, response.Items)
 		return
 	}
-	if c.request.Read != nil { // a leader follows references without knowing the client's rights
-		response.Items = g.session.selectReadable(response.Items)
+	if c.request.Read != nil {
+		response.Items = g.session.selectTraversed(response.Items, c.request.Read.Keys)
 	}
 	// The copy keeps the responses to all other calls off the heap.
 	g.takeResponse(&c.request, &wire.ShardResponse{
 		Items: response.Items, Redirects: response.Redirects, Range: response.Range, Truncated: response.Truncated,
 		ItemCount: response.ItemCount, Totals: response.Totals, View: response.View,
+	})
+}
+
+// selectTraversed takes the items of a leader that has followed references from keys without knowing the client's rights.
+// If it has passed a forbidden object, only those of keys remain, because a subscription would reveal its referents (R1).
+func (s *session) selectTraversed(items []*wire.Item, keys []string) []*wire.Item {
+	readable := s.selectReadable(items)
+	if len(readable) == len(items) {
+		return readable
+	}
+	sortedKeys := slices.Sorted(slices.Values(keys))
+	return slices.DeleteFunc(readable, func(item *wire.Item) bool {
+		_, isRequested := slices.BinarySearch(sortedKeys, item.Key)
+		return !isRequested
 	})
 }
 
