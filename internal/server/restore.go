@@ -1,5 +1,7 @@
 package server
 
+import "github.com/dalmoor-freight/qgraph/internal/base/wire"
+
 // During a restore, in a standby and in a fenced cluster, a server answers only administrative requests and maintenance
 // sessions. Packages backup and standby describe the steps.
 
@@ -14,4 +16,11 @@ func (s *session) evictIfBlocked() {
 		s.isEvicted = true
 		s.conn.Close()
 	}
+}
+
+// refuseBlockedRequest also ends a session that was not blocked at its Welcome, because a client looks for a promoted cluster only
+// once it has lost its server. evictIfBlocked misses a session that had sent no request for the node.
+func (s *session) refuseBlockedRequest() *wire.Failure {
+	s.isCloseDue.Store(!s.wasBlocked)
+	return wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "%s", s.instance.layout.Load().DescribeRefusal())
 }

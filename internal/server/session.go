@@ -28,6 +28,8 @@ type session struct {
 	principal        *auth.Principal
 	acknowledgements *auth.AcknowledgementFilter // nil for an administrator
 	isMaintenance    bool                        // see wire.Hello
+	wasBlocked       bool                        // at its Welcome, which has told the client
+	isCloseDue       atomic.Bool                 // see refuseBlockedRequest
 	id               uint32                      // 0 until the first request for the node
 	actor            audit.Actor
 	auditedSnapshot  uint64        // one more than the ID of the last snapshot that was logged
@@ -49,12 +51,13 @@ type session struct {
 
 func (s *session) run(ctx context.Context) error {
 	welcome := new(wire.Welcome)
+	s.wasBlocked = s.isBlocked()
 	if s.instance != nil {
 		ctx, welcome = s.instance.ctx, s.instance.newWelcome()
 		shardCount := welcome.ShardCount
 		s.conn.Attach(s.instance.poller, func(payload []byte) bool { return s.handlePayload(ctx, payload, shardCount) })
 	}
-	if welcome.IsRestoring = s.isBlocked(); welcome.IsRestoring {
+	if welcome.IsRestoring = s.wasBlocked; welcome.IsRestoring {
 		welcome.Refusal = s.instance.layout.Load().DescribeRefusal()
 	}
 	welcome.IdempotencyPrefix = s.principal.GetIdempotencyPrefix()
@@ -138,6 +141,9 @@ func (s *session) handleFrame(ctx context.Context, frame *wire.RequestFrame, siz
 	}
 	if needsBatch {
 		s.sendBatch(&wire.ResponseBatch{Responses: responses})
+		if s.isCloseDue.Swap(false) {
+			go s.conn.FlushAndClose()
+		}
 	}
 }
 
@@ -208,7 +214,7 @@ func (s *session) checkRequest(request *wire.Request, shardCount uint32) *wire.F
 	case s.instance == nil:
 		return wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "server %s has no cluster yet; run `qgraph init`", s.server.config.Name)
 	case s.isBlocked():
-		return wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "%s", s.instance.layout.Load().DescribeRefusal())
+		return s.refuseBlockedRequest()
 	case s.instance.isRefusing.Load() && request.GetResolve() == nil:
 		return wire.NewFailure(wire.Code_CODE_RETRY, "server %s is stopping", s.server.config.Name)
 	default:

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"github.com/dalmoor-freight/qgraph"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/client/session"
 	"github.com/dalmoor-freight/qgraph/internal/client/status"
@@ -97,4 +98,20 @@ func TestContinuousBackupOfEachSiteHasTheOthersCommits(t *testing.T) {
 	north.expectSuccess("cluster", "promote")
 	north.expectSuccess("put", "north", "")
 	waitUntilArchived(north, "key", "north", "south")
+}
+
+func TestClientWithoutAnyRequestMovesAfterASwitch(t *testing.T) {
+	north, south, _ := startPair(t)
+	reader, writer := connectClient(t, north, south), connectClient(t, north, south)
+	south.expectSuccess("cluster", "promote")
+	waitUntil(t, func() error { return putObject(newStepContext(t), writer, "key", "second") })
+	waitUntil(t, func() error {
+		return reader.View(newStepContext(t), func(tx *qgraph.Tx) error {
+			object, err := tx.Get("key")
+			if err == nil && string(object.Value) != "second" {
+				t.Errorf("the value is %q, expected second", object.Value)
+			}
+			return err
+		})
+	})
 }
