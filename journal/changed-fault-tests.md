@@ -52,9 +52,9 @@ Changes to the timing of unrelated messages made the first three fail with seed 
 |---|---|---|
 | `TestHotDepotsMissNothingAfterALoad`, without references (new) | The p99 may be 350 ms instead of 250. It still allows no error. | Of 20 seeds, 4 exceeded 250 ms at a4fa4e81 (166 to 330), and 5 afterwards (157 to 317). |
 | `TestLeadershipStaysWhenEveryDiskIsVerySlow` | Its log, cache and change buffers are those of a 64 MiB server, not of a few KiB. | With those, 3 of 40 seeds were refused as overloaded at a4fa4e81. Now 80 of 80 pass. |
-| `TestElectionSucceedsWhenItsQuorumNeedsASlowDisk` (new) | Its two outages share one expected failure. | One of them passes with some seeds. |
-| `TestFailoverNeedsNoCheckpointForADeferredFollower` (new) | It blocks the follower's link for 140 ms, instead of searching seeds for that deferral. | One of 60 seeds still found it. Now each does. |
-| `TestLastingOverloadWithLongTimeoutsIsRefusedByDefault` (new) | It became `TestLastingOverloadIsRefusedByDefaultFromHalfOfTheTimeout`. | The default now [serves a burst that fits its timeout](admission.md#defaults), so a long timeout allows a long queue. |
+| `TestElectionSucceedsWhenItsQuorumNeedsASlowDisk` (new) | Its two outages share one expected failure. | Restored: each has its own again, and also runs with the smallest limits. With those, 5 and 10 of 10 seeds have the violation. |
+| `TestFailoverNeedsNoCheckpointForADeferredFollower` (new) | It blocks the follower's link for 140 ms, instead of searching seeds for that deferral. | One of 60 seeds still found it. Now each does. `TestFailoverCatchesUpADeferredFollowerFromTheLog` shows that the blocked link alone causes no failure. |
+| `TestLastingOverloadWithLongTimeoutsIsRefusedByDefault` (new) | It became `TestLastingOverloadIsRefusedByDefaultFromHalfOfTheTimeout`. | The default now [serves a burst that fits its timeout](admission.md#defaults), so a long timeout allows a long queue. The original is restored beside it, and expected to fail. |
 
 ## Strict versions that were added
 

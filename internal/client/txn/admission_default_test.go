@@ -3,9 +3,12 @@ package txn
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // The pool needs 1 s per turn. A refusal without a wait
@@ -65,5 +68,20 @@ func TestLastingOverloadIsRefusedByDefaultFromHalfOfTheTimeout(t *testing.T) {
 		if c.transactions.Wait(); c.lateFailureCount.Load() > 0 {
 			t.Errorf("%d transactions failed after a wait, expected none", c.lateFailureCount.Load())
 		}
+	})
+}
+
+// By default, these transactions are refused only once they would wait for 30 minutes (docs/guarantees.md, "Overload").
+func TestLastingOverloadWithLongTimeoutsIsRefusedByDefault(t *testing.T) {
+	runModel(t, func(t *testing.T, c *modelCluster) {
+		c.offer(t, 0.2, time.Second, time.Hour)
+		if goodput := c.offer(t, 1.2, 5*time.Second, time.Hour); goodput < 0.95 {
+			t.Errorf("the goodput is %.2f of the capacity, expected at least 0.95", goodput)
+		}
+		var violation error
+		if c.refusedCount.Load() == 0 {
+			violation = fmt.Errorf("%d transactions are queued and none was refused, expected refusals", c.countQueued())
+		}
+		knownbug.ExpectFailure(t, violation)
 	})
 }
