@@ -27,11 +27,12 @@ type Connection struct {
 	target  dialTarget
 
 	// HandleWelcome sets these.
-	sessionServer      txn.SessionServer
-	server             uint32 // its ID, or 0 if the server does not tell
-	ancestorClusterIDs []uint64
-	term               uint64
-	binaryVersion      wire.ClusterVersion
+	sessionServer       txn.SessionServer
+	server              uint32 // its ID, or 0 if the server does not tell
+	ancestorClusterIDs  []uint64
+	term                uint64
+	binaryVersion       wire.ClusterVersion
+	isAddressAdvertised bool // address is a server's own, and not a load balancer's
 
 	// Guarded by pool.mutex, which is locked before mutex.
 	state     connectionState
@@ -84,6 +85,7 @@ func (c *Connection) HandleWelcome(welcome *wire.Welcome, duration time.Duration
 	}
 	c.state, c.server, c.ancestorClusterIDs = stateOpen, welcome.Server, welcome.ListAncestors()
 	c.binaryVersion, c.term = welcome.BinaryVersion, welcome.Term
+	c.isAddressAdvertised = slices.Contains(welcome.Addresses, c.address)
 	cacheBytes := p.config.CacheBytes
 	if c.IsDirect() {
 		cacheBytes = 0

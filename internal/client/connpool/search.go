@@ -71,7 +71,7 @@ func (p *Pool) widenSearchLocked() {
 }
 
 // listAddressesLocked returns the addresses in random order, with reporterAddress or one of the preferred zone first, and the
-// last session server last. If that is still connected, its address is repeated, because it may be a load balancer's.
+// last session server last. If that is still connected, its address is repeated if it may be a load balancer's.
 func (p *Pool) listAddressesLocked(leaving *Connection) []string {
 	addresses := slices.Concat(p.config.Addresses, p.discovered)
 	slices.Sort(addresses)
@@ -82,8 +82,7 @@ func (p *Pool) listAddressesLocked(leaving *Connection) []string {
 			addresses[0], addresses[index] = addresses[index], addresses[0]
 		}
 	}
-	mayBeBalancer := slices.Contains(p.config.Addresses, p.lastAddress) && !slices.Contains(p.discovered, p.lastAddress)
-	if mayBeBalancer && leaving != nil && leaving.server != 0 {
+	if leaving != nil && leaving.server != 0 && !leaving.isAddressAdvertised && slices.Contains(p.config.Addresses, p.lastAddress) {
 		return append(addresses, slices.Repeat([]string{p.lastAddress}, maxMoveCandidates)...)
 	}
 	if leaving == nil && p.lastAddress != "" {
