@@ -3,6 +3,7 @@ package server
 import (
 	"fmt"
 	"math"
+	"runtime"
 	"syscall"
 
 	"github.com/dalmoor-freight/qgraph/internal/net/connlimit"
@@ -31,6 +32,7 @@ func (s *Server) limitDescriptors() (err error) {
 		return err
 	}
 	s.connections = connlimit.New(s.descriptors.connectionCount)
+	s.handshakes = connlimit.NewHandshakeLimiter(max(runtime.GOMAXPROCS(0)/2, 1))
 	if limit := s.connections.GetMaxPinnedCount(); limit < s.config.MaxConnections {
 		s.logger.Warn("RLIMIT_NOFILE allows fewer active connections than --max-connections", "limit", limit)
 	}

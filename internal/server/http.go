@@ -44,7 +44,7 @@ func (s *Server) serveHTTP(ctx context.Context) {
 	}
 	listener := s.connections.WrapListener(s.httpListener.(*net.TCPListener))
 	if config := s.config.Authenticator.GetHTTPTLS(); config != nil {
-		listener = tls.NewListener(listener, config)
+		listener = s.handshakes.WrapListener(listener, config)
 	}
 	err := server.Serve(listener)
 	if ctx.Err() == nil {

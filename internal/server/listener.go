@@ -33,7 +33,7 @@ func (s *Server) getPeerOptions() transport.Options {
 func (s *Server) acceptConnections(ctx context.Context) {
 	options := transport.Options{
 		TLS: s.config.Authenticator.GetListenerTLS(), MaxQueueBytes: maxClientQueueBytes, FrameTimeout: s.config.FrameTimeout,
-		Counters: &s.metrics.traffic, Injector: s.injector,
+		Counters: &s.metrics.traffic, Injector: s.injector, Handshakes: s.handshakes,
 	}
 	for {
 		socket, err := s.listener.Accept()

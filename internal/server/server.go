@@ -49,6 +49,7 @@ type Server struct {
 	injector     *transport.Injector
 	descriptors  descriptorBudget
 	connections  *connlimit.Limiter
+	handshakes   *connlimit.HandshakeLimiter
 	metadata     *metadatacache.Cache
 	legacyRights *legacyrights.Rights
 	functions    *deployment.Registry

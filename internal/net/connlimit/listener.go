@@ -2,7 +2,6 @@ package connlimit
 
 import (
 	"context"
-	"crypto/tls"
 	"net"
 )
 
@@ -38,10 +37,7 @@ type slotKey struct{}
 
 // AddSlotToContext is the http.Server.ConnContext for a listener from WrapListener, with or without TLS.
 func AddSlotToContext(ctx context.Context, conn net.Conn) context.Context {
-	if secured, isTLS := conn.(*tls.Conn); isTLS {
-		conn = secured.NetConn()
-	}
-	return context.WithValue(ctx, slotKey{}, conn.(*limitedConn).slot)
+	return context.WithValue(ctx, slotKey{}, GetSocket(conn).(*limitedConn).slot)
 }
 
 // GetSlot returns the slot of the connection of an HTTP request's context, or nil.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/net/connlimit"
 )
 
 const (
@@ -62,6 +63,8 @@ type Options struct {
 	OnDial func(*Conn)
 	// Counters may be nil.
 	Counters *Counters
+	// Handshakes limits the TLS handshakes of Accept. Nil means no limit.
+	Handshakes *connlimit.HandshakeLimiter
 	// Injector adds faults in Accept and in a Mesh. Nil means none.
 	Injector *Injector
 }
@@ -114,15 +117,12 @@ type Conn struct {
 // options.Injector. Most callers use Dial or Accept instead.
 func NewConn(stream net.Conn, options Options) *Conn {
 	c := &Conn{
-		socket:  stream,
+		socket:  connlimit.GetSocket(stream), // closing a tls.Conn can block
 		stream:  stream,
 		options: options.applyDefaults(),
 		reader:  frameReader{source: stream},
 		wakeup:  make(chan struct{}, 1),
 		done:    make(chan struct{}),
-	}
-	if secured, ok := stream.(*tls.Conn); ok {
-		c.socket = secured.NetConn() // closing a tls.Conn can block
 	}
 	if timeout := options.FrameTimeout; timeout > 0 {
 		expire := func() {

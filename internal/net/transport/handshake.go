@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/net/connlimit"
 )
 
 const (
@@ -133,7 +135,7 @@ func Accept(ctx context.Context, socket net.Conn, options Options) (*Conn, *wire
 	ctx, cancel := context.WithTimeout(ctx, HandshakeTimeout)
 	defer cancel()
 	if socket = wrapSocket(socket); options.TLS != nil {
-		socket = tls.Server(socket, options.TLS)
+		socket = cmp.Or(options.Handshakes, connlimit.NewHandshakeLimiter(1)).StartServer(socket, options.TLS)
 	}
 	conn, hello := NewConn(socket, options), new(wire.Hello)
 	conn.setRejection(func(failure *wire.Failure) Message {
@@ -152,6 +154,7 @@ func Accept(ctx context.Context, socket net.Conn, options Options) (*Conn, *wire
 	}
 	if err != nil {
 		conn.Close()
+		socket.Close() // releases the permit of options.Handshakes, and cannot block after conn.Close
 		return nil, nil, fmt.Errorf("handshake with %s: %w", socket.RemoteAddr(), err)
 	}
 	if hello.Peer == nil && options.Injector != nil {
