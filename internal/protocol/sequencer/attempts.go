@@ -188,7 +188,7 @@ func (s *Sequencer) findRerunQueue(b *Batch, refusedKeys []string) *queue {
 }
 
 // handleRefusal runs the members of b again. After a conflict they do so under an advisory lock, unless one
-// transaction has met its first. After any other failure, one that may have caused two is detached.
+// transaction has met its first. After any other failure but a transient abort, one that may have caused two is detached.
 func (s *Sequencer) handleRefusal(b *Batch, failure *wire.Failure) {
 	keys := ListRefusedKeys(failure)
 	isCause := s.findCauses(b, keys, failure)
@@ -201,7 +201,7 @@ func (s *Sequencer) handleRefusal(b *Batch, failure *wire.Failure) {
 		switch {
 		case !isCause(t):
 			s.enqueue(t)
-		case failure.IsConflict():
+		case failure.IsConflict() || isTransientAbort(failure, keys):
 			s.retry(t)
 		case t.hasFailed:
 			s.finish(t, Detached)
@@ -218,6 +218,12 @@ func (s *Sequencer) handleRefusal(b *Batch, failure *wire.Failure) {
 	if needsLock && q.lock == nil {
 		q.lock, q.isContended = &Lock{queue: q, wasWasted: b.Lock != nil}, true
 	}
+}
+
+// isTransientAbort reports whether failure, which names keys, has no cause in a member, as when a participant has answered
+// too late. Members that were detached for it would compete with their own queue for its objects.
+func isTransientAbort(failure *wire.Failure, keys []string) bool {
+	return failure.Code == wire.Code_CODE_RETRY && len(keys) == 0 && failure.UnavailableShard == nil && !failure.HasWrongEntries
 }
 
 // ListRefusedKeys returns the keys that failure names, in ascending order.

@@ -44,6 +44,8 @@ type model struct {
 	heldLocks    int
 	largestBatch int
 	hasFaults    bool
+	// refusals has the failures of the next attempts.
+	refusals []*wire.Failure
 }
 
 func getShard(key string) uint32 { return uint32(key[0]-'0') % 2 }
@@ -136,6 +138,11 @@ func (m *model) StartAttempt(b *Batch) {
 }
 
 func (m *model) findFailure(parts []*wire.Part) *wire.Failure {
+	if len(m.refusals) > 0 {
+		failure := m.refusals[0]
+		m.refusals = m.refusals[1:]
+		return failure
+	}
 	for _, part := range parts {
 		for _, read := range part.Reads {
 			if stored := m.store[read.Key]; read.Version != stored.version || read.Absent != stored.isAbsent {
@@ -265,5 +272,32 @@ func TestRandomSchedulesAreSerializableAndLeaveNothingBehind(t *testing.T) {
 	}
 	if largestBatch < 10 {
 		t.Errorf("the largest batch had %d members, expected at least 10", largestBatch)
+	}
+}
+
+func TestRepeatedRefusalsDetachATransactionOnlyIfItMayHaveCausedThem(t *testing.T) {
+	for _, test := range []struct {
+		name         string
+		failure      *wire.Failure
+		refusalCount int
+		expected     Outcome
+	}{
+		{"transient aborts", &wire.Failure{Code: wire.Code_CODE_RETRY}, maxRetries - 1, Committed},
+		{"endless aborts", &wire.Failure{Code: wire.Code_CODE_RETRY}, maxRetries, Detached},
+		{"its key", &wire.Failure{Code: wire.Code_CODE_RETRY, Key: "0"}, 2, Detached},
+		{"its shard", &wire.Failure{Code: wire.Code_CODE_RETRY, UnavailableShard: new(uint32(0))}, 2, Detached},
+		{"its size", &wire.Failure{Code: wire.Code_CODE_TOO_LARGE}, 2, Detached},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			m := &model{T: t, random: rand.New(rand.NewPCG(1, 0)), store: map[string]storedObject{}, lastVersion: 1}
+			m.sequencer, m.refusals = New(0, m), slices.Repeat([]*wire.Failure{test.failure}, test.refusalCount)
+			transaction := &modelTransaction{operations: []rwset.Access{{Key: "0", KeyHash: keyspace.HashKey("0"), IsPut: true}}}
+			transaction.Transaction = Transaction{Owner: transaction, Key: "0", MaxQueueDelay: time.Second, LatestStart: time.Hour}
+			m.sequencer.Add(&transaction.Transaction, m.now)
+			m.deliverEvents()
+			if !slices.Equal(transaction.outcomes, []Outcome{test.expected}) || len(m.refusals) > 0 {
+				t.Errorf("got the outcomes %v with %d refusals left, expected %d with none", transaction.outcomes, len(m.refusals), test.expected)
+			}
+		})
 	}
 }
