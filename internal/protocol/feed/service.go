@@ -102,11 +102,12 @@ type replyFunc = func(*wire.Response)
 // Service is one server's part of the change feed.
 type Service struct {
 	*environment
-	source   source
-	copier   copier
-	expirer  expirer
-	fetchers fetcherSet
-	table    consumerTable
+	source    source
+	copier    copier
+	expirer   expirer
+	fetchers  fetcherSet
+	table     consumerTable
+	responder responder
 
 	requestCount       int
 	classRequestCounts [classCount]int
@@ -119,6 +120,7 @@ func NewService(config Config) *Service {
 	s := &Service{environment: e, requestCounts: map[principalClass]int{}}
 	s.source, s.fetchers = source{environment: e}, fetcherSet{environment: e}
 	s.copier = copier{environment: e, searches: map[uint32]*search{}}
+	s.responder = responder{environment: e, windows: map[uint32]*link.Window{}}
 	s.expirer = expirer{environment: e, copier: &s.copier}
 	s.table = consumerTable{environment: e, fetchers: &s.fetchers}
 	return s
@@ -153,7 +155,7 @@ func (s *Service) RunContinuations() {
 
 // HasWork reports whether a timer needs frequent ticks.
 func (s *Service) HasWork() bool {
-	return len(s.source.waiting)+len(s.copier.searches) > 0 || s.fetchers.hasFetches()
+	return len(s.source.waiting)+len(s.copier.searches)+len(s.responder.waiting) > 0 || s.fetchers.hasFetches()
 }
 
 // Tick runs the timers. It needs exclusive access.
@@ -163,6 +165,7 @@ func (s *Service) Tick() {
 	s.copier.advance()
 	s.fetchers.advance()
 	s.table.advance()
+	s.responder.advance()
 }
 
 // CopyChanges starts to copy the changes of new gaps, without waiting for a tick. It needs exclusive access.
@@ -185,9 +188,11 @@ func (s *Service) AddStatus(status *wire.NodeStatus) {
 func (s *Service) HandleBatch(from uint32, batch *wire.PeerBatch) {
 	for _, request := range batch.FeedRequests {
 		reply := func(response *wire.Response) {
-			response.Id = request.Id
-			outgoing := s.Links.Send(from)
-			outgoing.ForwardedResponses = append(outgoing.ForwardedResponses, response)
+			if response.Id = request.Id; request.ShardChanges != nil || request.Consumer.GetReceive() != nil {
+				s.responder.paceResponse(from, response)
+			} else {
+				s.responder.sendResponse(from, response)
+			}
 		}
 		s.RunExclusively(func() {
 			switch {
