@@ -149,6 +149,7 @@ var costlyChecks = []struct {
 	{"pattern", `{"pattern": "(a?){900}b"}`, func(size int) string { return `"` + strings.Repeat("a", size) + `"` }, 1_000_000},
 	{"enum", `{"items": {"enum": ` + repeatElements("2e499", 5000) + `}}`, func(size int) string { return repeatElements("1e499", size) }, 100_000},
 	{"unique", `{"uniqueItems": true}`, buildSignedTuples, 20_000},
+	{"names", `{"allOf": ` + repeatElements(`{"required": ["a"]}`, 1000) + `}`, func(size int) string { return `{"` + strings.Repeat("a", size) + `": 1}` }, 1_000_000},
 	{"errors", `{"items": {"type": "string"}}`, func(size int) string { return repeatElements("0", size) }, 500_000},
 }
 

@@ -43,6 +43,9 @@ func countSteps(s *jsonschema.Schema, value any, nesting int, remaining *int) bo
 	switch value := value.(type) {
 	case map[string]any:
 		for name, member := range value {
+			if *remaining -= len(name) / bytesPerStep; *remaining < 0 { // each lookup hashes it
+				return false
+			}
 			visit(value, s.DependentSchemas[name], castSchema(s.Dependencies[name]))
 			visit(member, s.UnevaluatedProperties)
 			if declared := s.Properties[name]; declared != nil {
