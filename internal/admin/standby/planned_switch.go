@@ -64,6 +64,10 @@ func (p *plannedSwitch) run(ctx context.Context) error {
 
 // fencePrimary takes steps 1 to 4, without the second barrier.
 func (p *plannedSwitch) fencePrimary(ctx context.Context, layout *wire.Layout) error {
+	// A cluster records only its last promotion, so a switch back would end the attempts to fence that one.
+	if last := layout.ClusterRole.GetSuccession(); last.GetFormer() != nil && !last.IsFenced && last.Former.Id != p.store.ID {
+		return fmt.Errorf("cluster %016x, which the primary has replaced, is not fenced yet; if it never returns, run `qgraph standby forget` on the primary", last.Former.Id)
+	}
 	if err := p.checkIndexes(ctx); err != nil {
 		return err
 	}
