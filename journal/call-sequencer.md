@@ -82,6 +82,34 @@ The steps are cumulative. "Real" is `bench regional --single-depot --clients 50 
 - Wrong guess: that the moves were slow only because a sequenced object is not hot for its leader. Marking it changed little. Views moved the depot itself away, because a batch counts as one access.
 - A lower score for moves to a contended group, and four deferrals before a pause, changed less than the seeds do.
 
+## Hot depots among stalling servers
+
+On [120 machines](peak-on-separate-machines.md), 5% of the hot depots' calls were refused, most after waiting for a second. Seven real servers with a steady 6 ms round trip refused none, and ran a hot call 1.19 times.
+The simulator has the refusals once servers stall: `startRegionalCluster` at 8 ms, 444 calls a second on a scattered depot for 5 s, and every 500 ms one of 12 servers paused for 60 to 200 ms.
+
+**Cause.** Nearly every batch spans shards, and a paused participant aborts two in a row. Each member that used another shard then counted as a possible cause of both, and was detached.
+Those calls locked the depot and its trucks as ordinary transactions. That refused the next batches and made the trucks hot, which detached further calls. An abort that names no key or shard now only makes the members run again.
+
+| 24 schedules; means, but the sum of errors | p50 ms | p90 ms | p99 ms | errors in about 53,000 calls | runs per call |
+|---|--:|--:|--:|--:|--:|
+| before | 137 | 446 | 702 | 444 | 2.19 |
+| transient aborts detach nothing | 122 | 338 | 548 | 4 | 2.08 |
+
+On a gathered depot, over eight schedules, the p99 went from 395 to 310 ms and the runs from 1.72 to 1.53. It was not run on separate machines, so that this was their cause is an inference.
+
+The queue is rarely idle otherwise. A call waits for the batch in progress and then for its own, and a batch on several shards takes three or four round trips, or five to seven if it carries moves.
+Without pauses, that is a p50 of 80 ms at 8 ms. These were tried on five to eight schedules, and not kept:
+
+| option | result |
+|---|---|
+| A batch of the calls that use only this shard between any two batches on several shards | Without pauses, a p50 of 65 instead of 80 ms. With them the same p50, a p99 of 404 instead of 310 ms, and more runs. |
+| That, and a lock on only the other shards' keys, during which those batches go on | At 24 ms, 2,250 errors instead of 78: the other calls accumulate, and their batches are stale more often. |
+| Batches carry moves at most every 250 or 750 ms, or none of placed objects | Less than the schedules differ. Shorter commits are offset by more fetches. |
+| First runs get copies of any age, or for only one commit time | Both are worse on a scattered depot: 2,194 errors instead of 268, and a p50 of 182 instead of 129 ms. |
+| Two to three times the stall timeout; four deferrals before a pause | More errors on a scattered depot. |
+
+The next idea is to send a batch before its predecessor has committed, as a dependent vote. That would remove the first of the two waits, but it changes C3.
+
 ## Left
 
 - A scattered depot gathers in about twelve samples, which is over a second at 12 ms.
