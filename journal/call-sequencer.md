@@ -95,10 +95,10 @@ Those calls locked the depot and its trucks as ordinary transactions. That refus
 | before | 137 | 446 | 702 | 444 | 2.19 |
 | transient aborts detach nothing | 122 | 338 | 548 | 4 | 2.08 |
 
-On a gathered depot, over eight schedules, the p99 went from 395 to 310 ms and the runs from 1.72 to 1.53. It was not run on separate machines, so that this was their cause is an inference.
+With those pauses on a gathered depot, over eight schedules, the p99 went from 395 to 310 ms and the runs from 1.72 to 1.53. It was not run on separate machines, so that this was their cause is an inference.
 
 The queue is rarely idle otherwise. A call waits for the batch in progress and then for its own, and a batch on several shards takes three or four round trips, or five to seven if it carries moves.
-Without pauses, that is a p50 of 80 ms at 8 ms. These were tried on five to eight schedules, and not kept:
+Without pauses, that is a p50 of 80 ms at 8 ms. These were tried on 5 to 24 schedules, some before that change, and not kept:
 
 | option | result |
 |---|---|
@@ -107,6 +107,7 @@ Without pauses, that is a p50 of 80 ms at 8 ms. These were tried on five to eigh
 | Batches carry moves at most every 250 or 750 ms, or none of placed objects | Less than the schedules differ. Shorter commits are offset by more fetches. |
 | First runs get copies of any age, or for only one commit time | Both are worse on a scattered depot: 2,194 errors instead of 268, and a p50 of 182 instead of 129 ms. |
 | Two to three times the stall timeout; four deferrals before a pause | More errors on a scattered depot. |
+| A call that reaches a deposed leader, and so competes with the new one's queue, returns to its client after one conflict | No gain: a p99 of 564 instead of 548 ms. |
 
 The next idea is to send a batch before its predecessor has committed, as a dependent vote. That would remove the first of the two waits, but it changes C3.
 
