@@ -1,5 +1,45 @@
 # Figures of the rewritten commit path
 
+## With a polling helper
+
+**Commit 57353e44 misses T1 to T4.** It has a [polling helper](polling-helper.md), and [finds groups without hints](location-hints.md#a-client-without-hints).
+
+| | target | result |
+|---|---|---|
+| T1 | 5 times row locks, at no higher p99 | missed: 2.4 times, at 0.85 times the p99. In the first round the p99 was 4% higher. |
+| | 100 us of server CPU and 50 us of client CPU per commit | missed: 438 and 171 us |
+| T2 | 3 times the stored procedure, at no higher p99 | missed: 1.1 times, at 1.35 times the p99 |
+| T3 | one client's p50 and p99 below PostgreSQL's | the p50 is, with 1.3 against 2.0 ms; the p99 is not, with 3.0 against 2.8 |
+| T4 | 100,000 txn/s without locality | missed: 44,800, on the small fleet |
+
+**Not measured:** T14, T4 on the large fleet, `Call` at the procedure's p99, and the comparison with b69ded6.
+
+The command is the one [below](#method), with `plain=96` and `Call=64`. A sync took 202 us. The cores waited 61 s for the host, and used 8,637 s. No request failed, and both systems' invariants held.
+Each measurement has new clients. After 2 s, commits had 1.21 shards, and the driver did not yet report placement as settled.
+
+| system | round | txn/s | p50 ms | p99 ms | server CPU per commit, us | client CPU, us |
+|---|--:|--:|--:|--:|--:|--:|
+| qgraph, plain code, 96 in flight | 1 | 26,135 | 3.29 | 9.41 | 579 | 196 |
+| | 2 | 33,105 | 2.61 | 7.71 | 438 | 171 |
+| | 3 | 34,413 | 2.56 | 7.23 | 436 | 162 |
+| PostgreSQL, row locks, 64 | 1 | 12,867 | 4.22 | 9.09 | 794 | 266 |
+| | 2 | 13,902 | 3.92 | 8.13 | 693 | 249 |
+| | 3 | 14,931 | 3.81 | 13.76 | 698 | 250 |
+| qgraph, `Call`, 64 | 1 | 17,077 | 3.34 | 10.49 | 808 | 114 |
+| | 2 | 18,937 | 3.01 | 9.47 | 708 | 98 |
+| | 3 | 19,982 | 2.86 | 8.96 | 623 | 93 |
+| PostgreSQL, stored procedure, 64 | 1 | 15,343 | 3.68 | 7.52 | 644 | 112 |
+| | 2 | 16,695 | 3.34 | 7.04 | 556 | 100 |
+| | 3 | 20,553 | 2.93 | 5.44 | 497 | 95 |
+
+Just before, on the same machine, f958394b ran three rounds of 8 s. Plain code with 96 in flight did 15,040, 18,554 and 17,330 txn/s, at a p99 of 17.0, 13.6 and 14.7 ms. `Call` with 64 did 12,606 to 13,754, at 12.6 to 14.4 ms.
+That understates it: the rounds were soon after the load, and the cores waited 110 s for the host in 1,907 s. On a quiet machine it had done 21,300 at 13.2 ms with 96 in flight.
+
+**The gain is in latency, and hardly in the highest rate.** With 192 in flight, rounds of 3 s gave 35,900 txn/s at 16 ms, no better than the earlier figures below. `bench reassign` with 1,024 in flight, in three alternating runs of 5 s,
+did 37,318, 41,086 and 44,978 txn/s at f958394b, and 43,667, 44,829 and 44,954 now. [The manual](../docs/performance.md#against-postgresql-18) has the other short rounds.
+
+## Before
+
 **Commit 921a8f98 misses T1, T2 and T3 on the large fleet.**
 
 | | target | result |
@@ -12,7 +52,7 @@
 **Not measured:** T4, T14, T1's allocations, the comparison with b69ded6, other numbers in flight (so neither the highest throughput nor that at PostgreSQL's p99),
 `--server-cpus 2`, JSON values, TLS and four clients. These runs say nothing about T5 to T17.
 
-## Method
+### Method
 
 ```sh
 DRIVER_CPUS=16-27 bench/compare.sh -workload regional -fleet large -rounds 3 -keep-clusters -duration 30s -qgraph-threads 4 \
@@ -28,7 +68,7 @@ To save time, each system was loaded once, and stayed up without load on the sam
 No request failed. qgraph's invariants held after the third round. A timeout of 560 s around the command expired about 10 s after the last measurement, during
 PostgreSQL's check or shutdown. The driver printed no error, but its exit status was lost.
 
-## Three alternating rounds of 30 s
+### Three alternating rounds of 30 s
 
 | system | round | txn/s | p50 ms | p99 ms | server CPU per commit, us | client CPU, us |
 |---|--:|--:|--:|--:|--:|--:|
@@ -48,7 +88,7 @@ PostgreSQL's check or shutdown. The driver printed no error, but its exit status
 Plain code is over a fifth slower just after the load than in the later rounds. qgraph's CPU includes its background work and any spinning of helper threads.
 No profile was taken, so their shares are unknown.
 
-## One run of 10 s, with one client too
+### One run of 10 s, with one client too
 
 The same command with `-rounds 1 -duration 10s`, without `-keep-clusters`, and with the levels `plain=192,1` and `'row locks=64,1'`, on another such machine (136 us per sync).
 qgraph's rows were measured within a minute of the load. No request failed, and the invariants of both systems held.
