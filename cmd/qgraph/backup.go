@@ -174,6 +174,9 @@ func newExportCommand() *cobra.Command {
 	formatName := command.Flags().String("format", "",
 		"jsonl, csv (for spreadsheets) or raw-csv (default: csv if FILE ends in .csv, or else jsonl)")
 	command.PreRunE = func(_ *cobra.Command, arguments []string) error {
+		if options.CursorPath != "" && filepath.Clean(options.CursorPath) == filepath.Clean(getPathArgument(arguments)) {
+			return fmt.Errorf("--cursor-file is %q, which would replace the export; name another file", options.CursorPath)
+		}
 		if *formatName == "" && strings.EqualFold(filepath.Ext(getPathArgument(arguments)), ".csv") {
 			*formatName = "csv"
 		}

@@ -27,6 +27,7 @@ func TestFlagsWithoutEffectAreRefused(t *testing.T) {
 		"import --address=x --key-field a --key-field b":    "--key-field is given twice",
 		"import --address=x --key-field a --key-template b": "key-template",
 		"import --address=x --key-field=":                   "--key-field is empty",
+		"export --address=x a --cursor-file ./a":            "would replace the export",
 		"export --address=x --format xml":                   "expected jsonl, csv or raw-csv",
 		"watch a --address=x --interval=-1s":                "not negative",
 		"init --address=x --shards 010":                     "leading zeros",
