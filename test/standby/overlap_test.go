@@ -131,3 +131,22 @@ func TestSwitchDoesNotAbandonTheFenceOfAnEarlierPrimary(t *testing.T) {
 	east.expectSuccess("cluster", "promote")
 	east.expectValue("key", "first")
 }
+
+func TestSwitchBackDoesNotAbandonTheStandbysOwnFence(t *testing.T) {
+	north, south, _ := startPair(t)
+	north.forEachServer(north.Kill)
+	south.expectSuccess("cluster", "promote", "--accept-loss")
+	east := site{clustertest.Start(t, devcluster.Config{ServerCount: serverCount, FaultTolerance: 1, ShardCount: 3}), t}
+	east.expectSuccess("standby", "init", "--primary", south.joinAddresses())
+	east.startCommand("standby", "follow")
+	east.waitUntilCurrent()
+	east.expectSuccess("cluster", "promote", "--accept-loss")
+	east.waitForRole("a confirmed fence", func(role status.ClusterRole) bool { return role.Former.IsFenced })
+	south.waitForRole("a fenced cluster", func(role status.ClusterRole) bool { return role.Name == status.RoleFenced })
+	south.expectSuccess("standby", "init", "--discard-data", "--primary", east.joinAddresses())
+	south.waitUntilCurrent()
+	south.expectFailure("is not fenced yet", "cluster", "promote")
+	south.expectSuccess("standby", "forget")
+	south.expectSuccess("cluster", "promote")
+	south.expectValue("key", "first")
+}

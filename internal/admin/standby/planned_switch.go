@@ -64,9 +64,8 @@ func (p *plannedSwitch) run(ctx context.Context) error {
 
 // fencePrimary takes steps 1 to 4, without the second barrier.
 func (p *plannedSwitch) fencePrimary(ctx context.Context, layout *wire.Layout) error {
-	// A cluster records only its last promotion, so a switch back would end the attempts to fence that one.
-	if last := layout.ClusterRole.GetSuccession(); last.GetFormer() != nil && !last.IsFenced && last.Former.Id != p.store.ID {
-		return fmt.Errorf("cluster %016x, which the primary has replaced, is not fenced yet; if it never returns, run `qgraph standby forget` on the primary", last.Former.Id)
+	if err := errors.Join(checkFormerPrimary(layout, p.store.ID), checkFormerPrimary(p.layout, p.primary.ID)); err != nil {
+		return err
 	}
 	if err := p.checkIndexes(ctx); err != nil {
 		return err
@@ -108,6 +107,17 @@ func (p *plannedSwitch) fencePrimary(ctx context.Context, layout *wire.Layout) e
 		return fmt.Errorf("fence the primary: %w; run the same command again", err)
 	}
 	return nil
+}
+
+// checkFormerPrimary fails while the cluster of layout has to fence a cluster other than that with partnerID. A cluster records
+// only its last promotion, so the switch, or a switch back, would end those attempts.
+func checkFormerPrimary(layout *wire.Layout, partnerID uint64) error {
+	last := layout.ClusterRole.GetSuccession()
+	if last.GetFormer() == nil || last.IsFenced || last.Former.Id == partnerID {
+		return nil
+	}
+	return fmt.Errorf("cluster %016x, which cluster %016x has replaced, is not fenced yet; if it never returns, run `qgraph standby forget` on cluster %016[2]x",
+		last.Former.Id, layout.ClusterId)
 }
 
 // prepareHandover takes the rest of step 2, and step 3. It stores found with its CompleteConsumers.
