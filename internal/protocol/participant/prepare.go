@@ -9,6 +9,9 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
+// maxBacklogSyncs comes from journal/waits-for-slow-disks.md.
+const maxBacklogSyncs = 4
+
 // preparer votes for a Prepare, refuses it or makes it wait (S2, S3).
 type preparer struct {
 	term
@@ -55,6 +58,9 @@ func (p *preparer) evaluatePrepare(r *request) {
 		p.requests.refuse(r, failure)
 		return
 	}
+	if !p.checkBacklog(r) {
+		return
+	}
 	if layout := p.executor.Process.Layout; layout.RefusesApplications() && !r.prepare.IsMaintenance || layout.IsFrozen() && part.ChangesReplicatedKey() {
 		p.requests.refuse(r, wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "%s", layout.DescribeRefusal()))
 		return
@@ -92,11 +98,21 @@ func (vl *voteLog) checkAttempt(id wire.AttemptID) *wire.Failure {
 		return wire.NewFailure(wire.Code_CODE_ATTEMPT_TIME, "attempt time %d is not above the low watermark %d of shard %d", id.Time, vl.garbageCollector.loggedLowWatermark, vl.number)
 	case vl.hasRecord(id) || vl.findCallVote(id) != nil:
 		return alreadyDecided
-	case vl.replica.IsBacklogged():
-		vl.executor.Process.Counters.OverloadRefusals++
-		return wire.NewFailure(wire.Code_CODE_OVERLOADED, "the log or storage of shard %d is behind", vl.number)
 	}
 	return nil
+}
+
+// checkBacklog reports whether the log and the storage have room for r. Otherwise r waits for up to maxBacklogSyncs, and
+// is then refused. A client's retries would all fall within one sync of a slow disk, and so find the same full buffer.
+func (p *preparer) checkBacklog(r *request) bool {
+	if r.waitsForStorage = p.replica.IsBacklogged(); !r.waitsForStorage {
+		return true
+	}
+	if process := p.executor.Process; process.Now-r.arrivedAt >= maxBacklogSyncs*process.RecentSyncLatency {
+		process.Counters.OverloadRefusals++
+		p.requests.refuse(r, wire.NewFailure(wire.Code_CODE_OVERLOADED, "the log or storage of shard %d is behind", p.number))
+	}
+	return false
 }
 
 func (vl *voteLog) hasRecord(id wire.AttemptID) bool {

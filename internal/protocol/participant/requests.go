@@ -33,6 +33,7 @@ type request struct {
 	view                     *viewState    // or nil
 	intentWait               intentWait
 	keepsIntents             bool // the transaction runs again with the copies that it has
+	waitsForStorage          bool // see checkBacklog
 
 	isOpen, isWaiting, isRunnable, isDeferred, isFinished bool
 	// isReferenced is set once a queue or a callback has had the request, which may then outlive its end.
@@ -202,6 +203,9 @@ func (q *requestQueue) sendFailure(r *request, failure *wire.Failure) {
 func (q *requestQueue) tickRequests() {
 	q.wakeIntentWaiters()
 	for _, r := range q.waiting {
+		if r.waitsForStorage {
+			q.wake(r)
+		}
 		if !r.isFinished && r.decisionRequest == nil && q.executor.Process.Now > r.deadline {
 			code := wire.Code_CODE_RETRY
 			if r.message.GetLock() != nil {

@@ -3,8 +3,6 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
 )
 
 // prepareSlowDisks waits until the leaders are settled, and ends the random long syncs.
@@ -44,15 +42,8 @@ func TestCommitOutlastsAStallOfEveryDisk(t *testing.T) {
 // Each server's syncs pass the stall threshold now and then, but none is slower than the others.
 func TestLeadershipStaysWhenEveryDiskIsVerySlow(t *testing.T) {
 	t.Parallel()
-	configure := func(c *config) {
-		configureSize(5, 1, 8)(c)
-		// The drawn limits of a few KiB fill within one sync, and the leader then refuses commits by design.
-		limits := node.DefaultLimits(64 << 20)
-		c.limits.UnsyncedLogBytes, c.limits.CacheBytes = limits.UnsyncedLogBytes, limits.CacheBytes
-		c.limits.ChangeSegmentBytes = limits.ChangeSegmentBytes
-	}
 	for _, latency := range []time.Duration{250 * time.Millisecond, 500 * time.Millisecond} {
-		t.Run(latency.String(), scenario{configure: configure, script: func(s *simulation) {
+		t.Run(latency.String(), scenario{configure: configureSize(5, 1, 8), script: func(s *simulation) {
 			s.prepareSlowDisks()
 			normalLatency, electionCount := s.config.diskLatency, s.sumCounter("elections")
 			s.config.diskLatency = latency
