@@ -22,7 +22,7 @@ type grantItems struct {
 	unreadKeys []string // of referents, to read before the grant
 	// missingKeys are of objects that the members may read, and of which no current copy is known.
 	missingKeys []string
-	pending     []*remoteCopy // of missingKeys
+	pending     []*remoteCopy // of missingKeys; the grant waits for them
 }
 
 // allBodyReads iterates over the reads of r that are not of counters.
@@ -58,6 +58,8 @@ func (ls *lockService) collectItems(lock *advisoryLock) (result grantItems) {
 	if len(known) == 0 && len(lock.members) == 1 {
 		return result // an empty grant needs no rerun
 	}
+	// A rerun repeats its reads, and a wait for their votes is shorter than its requests. It uses few of the other objects.
+	readCount := len(result.pending)
 	for _, key := range ls.listLateReads(lock, false) {
 		if _, isKnown := known[key]; !isKnown {
 			if known[key] = result.addCopy(key, ls.copies.openCopy(key, 0, ls.process.Now)); known[key] != nil {
@@ -74,6 +76,8 @@ func (ls *lockService) collectItems(lock *advisoryLock) (result grantItems) {
 			result.addCopy(key, ls.copies.openCopy(key, 0, ls.process.Now))
 		}
 	}
+	isUnlikely := func(c *remoteCopy) bool { return !c.isFrequentlyWritten() }
+	result.pending = append(result.pending[:readCount], slices.DeleteFunc(result.pending[readCount:], isUnlikely)...)
 	return result
 }
 
@@ -104,9 +108,7 @@ func (ls *lockService) compareCopies(lock *advisoryLock, known map[string]*wire.
 
 // awaitCopies reports whether lock should wait for the pending copies of items. If so, it calls resume afterwards.
 func (ls *lockService) awaitCopies(lock *advisoryLock, items grantItems, resume func()) bool {
-	isAwaited := func(c *remoteCopy) bool {
-		return c.isPending() && c.isFrequentlyWritten() && ls.process.Now < c.pendingSince+maxPendingTime
-	}
+	isAwaited := func(c *remoteCopy) bool { return c.isPending() && ls.process.Now < c.pendingSince+maxPendingTime }
 	isReady := func() bool { return lock.isEnded || !slices.ContainsFunc(items.pending, isAwaited) }
 	if isReady() {
 		return false

@@ -17,7 +17,7 @@ func TestHotDepotsMissNothingAfterALoad(t *testing.T) {
 		roundTrip, p99Limit time.Duration
 	}{
 		"imported":           {false, loadedRoundTrip / 2, 750 * time.Millisecond},
-		"without references": {true, 2 * hotRoundTrip, 350 * time.Millisecond},
+		"without references": {true, 2 * hotRoundTrip, 250 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
