@@ -11,6 +11,8 @@ in the history, so those are judged from the journal.
 |---|---|---|
 | The audit's 4/5 split | It was removed from a run on separate machines that had failed. | It is one of the audit's local faults. Run alone, with splits of 12 s, it failed twice in two runs, and found [a bug in the client](detour-during-ping.md). With the fix it passes. CI's short audit does not reach it; `TestClientCommitsInBothPartsOfASplit` is the split in CI. |
 | `TestReturningServerCatchesUpInTheBackgroundAndThenLeads` (new) | The log's limit was raised to 64 MiB, above the 8 MiB that the server misses. | It runs with the default of 4 MiB too. 60 of 60 seeds pass. |
+| `TestHotDepotsMissNothingAfterALoad`, without references (new) | The p99 could be 350 ms instead of 250. | The limit is 250 again, after [a fix](cold-start.md#a-grant-waits-for-its-members-reads). 79 of 80 seeds pass, instead of 61. |
+| `TestLeadershipStaysWhenEveryDiskIsVerySlow` | Its buffers were those of a 64 MiB server, not of a few KiB. | It has the small ones again, after [a fix](waits-for-slow-disks.md). 160 of 160 seeds pass. |
 | The simulator's check of memory (new) | It exempted all of package `index`. | Only `Index.partitionPrefixes`, which has a fixed size, is exempt. |
 | The model's check for stale reads (new) | It excused counters that a later commit had cleared. | [It excused one kind of stale read](provisional-counter-read.md), and no longer does. |
 | `TestCopiesOfOneClusterAreNotUsedInItsSuccessor`, `TestOnlyReplicaKeepsCorruptData`, `TestLostLogPageIsRebuiltFromPeers`, `TestOverloadedHotObjectCausesNoRefusalOfOthers`, `TestBoardViewsTakeOneRequest`, `TestOutageCausesRefusalsOnlyWithALongQueue`, `TestCopyWaitsForVotesThatFollowItsArrival`, `TestCallsSucceedWhileAServerDependsOnRelays`, the simulator's final resolving, `TestChangeFeed/consumer` | See [the earlier reviews](review.md). | Restored there. |
@@ -46,12 +48,10 @@ in the history, so those are judged from the journal.
 
 ## Eased later
 
-Changes to the timing of unrelated messages made the first three fail with seed 1.
+Changes to the timing of unrelated messages made the first fail with seed 1.
 
 | test | change | why |
 |---|---|---|
-| `TestHotDepotsMissNothingAfterALoad`, without references (new) | The p99 may be 350 ms instead of 250. It still allows no error. | Of 20 seeds, 4 exceeded 250 ms at a4fa4e81 (166 to 330), and 5 afterwards (157 to 317). |
-| `TestLeadershipStaysWhenEveryDiskIsVerySlow` | Its log, cache and change buffers are those of a 64 MiB server, not of a few KiB. | With those, 3 of 40 seeds were refused as overloaded at a4fa4e81. Now 80 of 80 pass. |
 | `TestElectionSucceedsWhenItsQuorumNeedsASlowDisk` (new) | Its two outages share one expected failure. | Restored: each has its own again, and also runs with the smallest limits. With those, 5 and 10 of 10 seeds have the violation. |
 | `TestFailoverNeedsNoCheckpointForADeferredFollower` (new) | It blocks the follower's link for 140 ms, instead of searching seeds for that deferral. | One of 60 seeds still found it. Now each does. `TestFailoverCatchesUpADeferredFollowerFromTheLog` shows that the blocked link alone causes no failure. |
 | `TestLastingOverloadWithLongTimeoutsIsRefusedByDefault` (new) | It became `TestLastingOverloadIsRefusedByDefaultFromHalfOfTheTimeout`. | The default now [serves a burst that fits its timeout](admission.md#defaults), so a long timeout allows a long queue. The original is restored beside it, and expected to fail. |

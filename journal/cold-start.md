@@ -99,3 +99,32 @@ has one shard and the client sends it to the leader, and otherwise one more roun
 
 The p99 of a scattered depot is set by its first 400 ms. With 12 seeds each, a delay of 100 ms instead of 200 lowered its median at 2 ms from 202 to 198 ms, and its maximum from 275 to 234. At 6 ms it raised
 the median from 1,010 to 1,190 ms. So 200 ms stays.
+
+## A grant waits for its members' reads
+
+A trace of the scattered depot showed grants that named a truck as stale, because the previous batch's vote on it was still to come. Each member then read that truck, and then its shipment,
+in turn under the lock: 8 ms per member, where the vote needed 2. A grant had waited only for objects that nearly every batch writes. It now also waits for those that a member has read.
+
+Cells are the hottest depot's p99 in ms at a round trip of 2 ms, in `TestHotDepotsMissNothingAfterALoad`, whose limit is 250. The rows after the second add to it, and none of them was kept.
+
+| | seeds | median | maximum | over the limit |
+|---|--:|--:|--:|--:|
+| before | 80 | 214 | 351 | 19 |
+| **wait for the members' reads** | 80 | 164 | 251 | 1 |
+| a lock without batch does not fetch the referents that it has compared | 80 | 161 | 237 | 0 |
+| the first moves wait for 8 companions | 60 | 169 | 241 | 0 |
+| ... and start after 50 ms, with the second comparison below | 60 | 165 | 356 | 2 |
+| a lock without a queue compares its reads again after a prepared value | 60 | 170 | 289 | 4 |
+| a locked view pauses the queue until its refresh ends | 66 | 161 | 251 | 1 |
+| a commit under an expired lock is refused before any shard votes | 66 | 160 | 297 | 1 |
+
+Any change of timing draws the tail anew, so these maxima show no gain. With 12 seeds, the adopted rule had a median of 151 instead of 199, a wait for every pending referent 177, and one for every pending write 211.
+At 6 ms the rule gains nothing (1,035 and 1,029, 6 seeds), nor in groups at 14 ms (1,974 and 2,295, 6 seeds; 2,115 with 12).
+
+**The tail is views of the whole scattered depot.** One that runs as an update locks 50 shards and stops the queue for 20 to 40 ms, and half of them do so again: the batch in flight passes their locks
+on the trucks. The second comparison cut those reruns from 83 to 23 per 94 views, but made each longer. A read-only view fails its validation in the same way, in one trace ten times in a row.
+Both should first take a turn in the depot's queue, and only then lock the other shards.
+
+**Moves were a wrong guess for long round trips.** In groups at 14 ms, the p50 is 1,080 ms, and 990 without any move. A client's turn comes after those of 63 others,
+so [the roofline](lock-handoff.md#roofline) is a p99 of 750 ms. A turn took about 22 ms instead of 14, and no single cause of that difference had over a tenth of the time. Nine in ten of those moves
+take one shipment to a cold depot. Only `Call`, or fewer clients per object, changes the order of magnitude.
