@@ -55,10 +55,10 @@ func (r *Replica) CanRepair(server uint32) bool {
 // ReplaceMachineState lets restore set a follower's state machine to its state at a leader's chosen position, and
 // then applies the later chosen entries, again if it already has. The promise and the log do not change. The log must match
 // the leader's up to that position. The result is false, and nothing changes, if the entries after it are no
-// longer in memory.
+// longer in memory, or if it precedes the first configuration.
 func (r *Replica) ReplaceMachineState(state *wire.AcceptorState, restore func()) bool {
 	index := state.AppliedIndex
-	if r.isInstalling || r.isLeader() || !r.hasData() || index < r.log.baseIndex || index > r.log.getLastIndex() {
+	if r.isInstalling || r.isLeader() || !r.hasData() || index == 0 || index < r.log.baseIndex || index > r.log.getLastIndex() {
 		return false
 	}
 	restore()
