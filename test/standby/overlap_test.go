@@ -150,3 +150,21 @@ func TestSwitchBackDoesNotAbandonTheStandbysOwnFence(t *testing.T) {
 	south.expectSuccess("cluster", "promote")
 	south.expectValue("key", "first")
 }
+
+// The standby is down during the primary's second promotion, so it has not received that fence.
+func TestInterruptedSwitchNeedsThePrimary(t *testing.T) {
+	north, south, _ := startPair(t)
+	south.killPromotionAfterSeal()
+	south.forEachServer(south.Kill)
+	north.expectSuccess("cluster", "promote", "--accept-loss")
+	north.expectSuccess("put", "key", "after the second promotion")
+	north.expectSuccess("standby", "forget")
+	north.forEachServer(north.Kill)
+	south.forEachServer(south.Restart)
+	south.waitForRole("a standby", func(role status.ClusterRole) bool { return role.Name == status.RoleStandby })
+	south.expectFailure("needs the primary", "cluster", "promote")
+	north.forEachServer(north.Restart)
+	north.waitForRole("a primary", func(role status.ClusterRole) bool { return role.Name == status.RolePrimary })
+	south.expectFailure("has been promoted again", "cluster", "promote")
+	south.expectFailure("is a standby", "put", "key", "misdirected")
+}

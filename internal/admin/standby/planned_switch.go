@@ -37,9 +37,9 @@ type plannedSwitch struct {
 }
 
 func (p *plannedSwitch) run(ctx context.Context) error {
-	primary, primaryLayout, err := p.store.connectRemote(ctx, p.store.pairing.Primary)
+	primary, primaryLayout, err := p.store.connectPrimary(ctx)
 	if err != nil {
-		return fmt.Errorf("a planned switch needs the primary: %w; if the primary is lost, add --accept-loss", err)
+		return err
 	}
 	defer primary.Close()
 	p.primary = primary
@@ -60,6 +60,15 @@ func (p *plannedSwitch) run(ctx context.Context) error {
 		return fmt.Errorf("confirm the fence: %w; run the same command again", err)
 	}
 	return nil
+}
+
+// connectPrimary is connectRemote for a planned switch.
+func (s controlStore) connectPrimary(ctx context.Context) (*Cluster, *wire.Layout, error) {
+	primary, layout, err := s.connectRemote(ctx, s.pairing.Primary)
+	if err != nil {
+		return nil, nil, fmt.Errorf("a planned switch needs the primary: %w; if the primary is lost, add --accept-loss", err)
+	}
+	return primary, layout, nil
 }
 
 // fencePrimary takes steps 1 to 4, without the second barrier.

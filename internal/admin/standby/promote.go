@@ -66,6 +66,8 @@ func promoteStandby(ctx context.Context, target *Cluster, layout *wire.Layout, o
 		return nil, errors.New("the standby is not seeded yet, so it holds no state of its primary; `qgraph standby follow` seeds it")
 	case stored.Phase != phaseSealed && !options.AcceptsLoss:
 		err = (&plannedSwitch{store: store, layout: layout, options: options}).run(ctx)
+	case !options.AcceptsLoss && stored.Promotion.IsLossless:
+		err = store.confirmHandover(ctx, stored.Handover)
 	}
 	if err == nil {
 		stored, err = store.sealStandby(ctx, !options.AcceptsLoss)
@@ -92,6 +94,24 @@ func promoteStandby(ctx context.Context, target *Cluster, layout *wire.Layout, o
 	return layout, err
 }
 
+// confirmHandover asks the primary of an interrupted switch for its term, because the fence of a later promotion may not have arrived.
+func (s controlStore) confirmHandover(ctx context.Context, found *handover) error {
+	primary, layout, err := s.connectPrimary(ctx)
+	if err != nil {
+		return err
+	}
+	defer primary.Close()
+	if layout.ClusterRole.GetTerm() > found.FenceTerm {
+		return newOutdatedHandoverError(primary.ID)
+	}
+	return nil
+}
+
+func newOutdatedHandoverError(primaryID uint64) error {
+	return fmt.Errorf("cluster %016x has been promoted again since the switch fenced it, so this cluster may lack its commits; "+
+		"`qgraph standby init --discard-data` seeds this one again; only if that cluster is lost, add --accept-loss", primaryID)
+}
+
 // checkHandover refuses a lossless promotion if the primary has been promoted again since its fence. With acceptsLoss it
 // makes the promotion an unplanned one instead, which expires the consumers and fences the primary again.
 func (s controlStore) checkHandover(ctx context.Context, stored control, acceptsLoss bool) (control, error) {
@@ -99,8 +119,7 @@ func (s controlStore) checkHandover(ctx context.Context, stored control, accepts
 	if err != nil || layout.Fence.GetTerm() <= stored.Handover.FenceTerm {
 		return stored, err
 	} else if !acceptsLoss {
-		return stored, fmt.Errorf("cluster %016x has been promoted again since the switch fenced it, so this cluster may lack its commits; "+
-			"`qgraph standby init --discard-data` seeds this one again; only if that cluster is lost, add --accept-loss", layout.Fence.Id)
+		return stored, newOutdatedHandoverError(layout.Fence.Id)
 	}
 	stored.Promotion = &promotion{CurrentAtMs: stored.Promotion.CurrentAtMs}
 	return stored, s.editControl(ctx, func(_ *txn.Tx, edited *control) error {
