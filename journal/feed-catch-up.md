@@ -22,3 +22,10 @@ The four seeds pass at 0d4a710e with this change, although it also changes their
 ## Next
 
 Leaders send the changes of system keys, such as idempotency records and the index catalog, to readers that discard them. Those use up the budget too.
+
+## Verdict of the sweep
+
+With the fix, `TestSeeds` passed about 5,000 seeds from 1,301 at 166271cd, and about 6,200 from 6,501 at d2b6a6e3: no wrong answer, and no failure of liveness. Real processes were not checked.
+
+The limit of 30 s can still be met by chance. The feed's end took over 6 s in 24 of those seeds, and 28 s in seed 1754. There the servers answered a receive of the lagging
+partition in about 10 ms. The simulator's workers draw a partition for each receive, so they spent most of the time in waits of 200 ms for the two drained ones. That workload is unchanged.
