@@ -18,8 +18,6 @@ const (
 	unreportedTimeout = 240 * time.Millisecond
 	// uploadBytesPerTick postpones the ping, which would queue behind large requests.
 	uploadBytesPerTick = 128 << 10
-	// maxStandbySearchDelay is reached while the session server keeps being late, and then answers.
-	maxStandbySearchDelay = 16 * time.Second
 )
 
 // detectorState is the part of a Pool that detects failed servers. It ticks only while a response is due.
@@ -27,8 +25,6 @@ type detectorState struct {
 	monitor   accrual.Monitor
 	tickTimer Timer
 	isTicking atomic.Bool // written under Pool.mutex
-	// See seekStandbyLocked.
-	nextStandbySearchAt, standbySearchDelay time.Duration
 }
 
 func (p *Pool) startTicks() {
@@ -116,23 +112,8 @@ func (p *Pool) requestReportLocked(late *Connection) {
 	if len(others) > 0 {
 		p.probeLocked(others[p.random.IntN(len(others))])
 	} else if late == p.sessionServer.Load() {
-		p.seekStandbyLocked(late)
+		p.seekSuccessorLocked(late)
 	}
-}
-
-// seekStandbyLocked backs off although the session server answers in between. The handshakes of thousands of clients make
-// busy servers late, and would otherwise keep them so. Without a standby, a failure is noticed by its timeout.
-func (p *Pool) seekStandbyLocked(sessionServer *Connection) {
-	now := p.environment.GetMonotonicTime()
-	if p.search != nil || now < max(p.nextStandbySearchAt, p.nextSearchAt) {
-		return
-	}
-	if now > p.nextStandbySearchAt+p.standbySearchDelay {
-		p.standbySearchDelay = 0
-	}
-	p.standbySearchDelay = min(max(2*p.standbySearchDelay, timeouts.Settling), maxStandbySearchDelay)
-	p.nextStandbySearchAt = now + p.standbySearchDelay/2 + p.drawDelay(p.standbySearchDelay)
-	p.seekSuccessorLocked(sessionServer)
 }
 
 // handleHealth takes a batch of c that answers a ping, or that has news about any server. newlyListed has the

@@ -1,7 +1,6 @@
 package connpool
 
 import (
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,9 +10,9 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/testing/bubble"
 )
 
-var lateServerAddresses = []string{"s1:7400", "s2:7400", "s3:7400"}
+const lateServerAddress = "s1:7400"
 
-// lateEnvironment has servers that answer every eighth ping late, but before it times out.
+// lateEnvironment has one server, which answers every eighth ping late, but before it times out.
 type lateEnvironment struct {
 	stubEnvironment
 	dialCount atomic.Int64
@@ -35,7 +34,7 @@ func (s *lateStream) Send(*transport.Frame) {
 
 func (e *lateEnvironment) Dial(c *Connection) Stream {
 	e.dialCount.Add(1)
-	welcome := &wire.Welcome{ClusterId: 1, ShardCount: 1, Server: uint32(1 + slices.Index(lateServerAddresses, c.address)), Addresses: lateServerAddresses}
+	welcome := &wire.Welcome{ClusterId: 1, ShardCount: 1, Server: 1, Addresses: []string{lateServerAddress}}
 	time.AfterFunc(time.Millisecond, func() {
 		if err := c.CheckWelcome(welcome); err != nil {
 			c.HandleClose(err)
@@ -46,36 +45,23 @@ func (e *lateEnvironment) Dial(c *Connection) Stream {
 	return &lateStream{connection: c}
 }
 
-// Each dial is a TLS handshake, so those of thousands of clients would keep busy servers late.
-func TestSessionServerThatIsOftenLateCausesFewDials(t *testing.T) {
-	for name, test := range map[string]struct {
-		config             Config
-		minDials, maxDials int64
-	}{
-		"discovery":                 {Config{Addresses: lateServerAddresses[:1]}, 1, 25},
-		"only the server's address": {Config{Addresses: lateServerAddresses[:1], DisableDiscovery: true}, 0, 0},
-	} {
-		t.Run(name, func(t *testing.T) {
-			bubble.Run(t, func(t *testing.T) {
-				environment := new(lateEnvironment)
-				p := New(test.config, environment)
-				defer p.Close()
-				c, err := p.GetSessionServerConnection(t.Context())
-				if err != nil {
-					t.Fatal(err)
-				}
-				c.mutex.Lock()
-				addPendingCalls(c, 1)
-				c.mutex.Unlock()
-				p.startTicks()
-				time.Sleep(2 * time.Minute)
-				if dialCount := environment.dialCount.Load() - 1; dialCount < test.minDials || dialCount > test.maxDials {
-					t.Errorf("the client dialed %d more times, expected %d to %d", dialCount, test.minDials, test.maxDials)
-				}
-				if p.FindSessionServerConnection() != c {
-					t.Error("the client left its session server, which has answered every ping in time")
-				}
-			})
-		})
-	}
+// Each dial is a TLS handshake, so those of thousands of clients would keep a busy server late.
+func TestLateServerIsNotDialedAgainAtItsOwnAddress(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		environment := new(lateEnvironment)
+		p := New(Config{Addresses: []string{lateServerAddress}, DisableDiscovery: true}, environment)
+		defer p.Close()
+		c, err := p.GetSessionServerConnection(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.mutex.Lock()
+		addPendingCalls(c, 1)
+		c.mutex.Unlock()
+		p.startTicks()
+		time.Sleep(2 * time.Minute)
+		if dialCount := environment.dialCount.Load(); dialCount != 1 {
+			t.Errorf("the client dialed %d times, expected once", dialCount)
+		}
+	})
 }

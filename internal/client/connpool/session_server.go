@@ -180,7 +180,6 @@ func (p *Pool) adoptStandbyLocked() {
 	p.clusterID, p.term, p.ancestorClusterIDs = c.sessionServer.ClusterID, c.term, c.ancestorClusterIDs
 	p.adoptedAt, p.isSessionServerRejected = p.environment.GetMonotonicTime(), false
 	p.nextSearchAt, p.searchDelay, p.advisedServer = 0, 0, 0
-	p.nextStandbySearchAt, p.standbySearchDelay = 0, 0
 	if previous := p.sessionServer.Swap(c); previous != nil {
 		p.retireLocked(previous)
 	}
