@@ -15,6 +15,7 @@ With the relay's check of `DirectNumber` removed, a run of 35 s reported three w
 | An acknowledged commit is never undone | held | `test/audit` on 12 servers |
 | Strict serializability; a stale read aborts | held | the same |
 | Exactly one outcome, also across a session move | held | `prefer-zones` changed every 15 to 20 s, during faults |
+| Fails fast or stays pending | held, with one doubt | One of 882 probes ended with a plain timeout, 90 ms after a pause of all servers that was as long as its timeout (`--fault-duration 5s`). Its function had finished, so its pending commit was probably aborted just before the deadline. With the default of 8 s, none of 514 did. |
 | Healthy replica sets keep committing | **broken** by a [storm of handshakes](handshake-storm.md) on saturated cores; the lasting stall is fixed | Otherwise it held in the audit. With 36 servers on a starved machine, 3 writes failed during drains, 2 of them as overloaded; not traced. |
 | A frame is a snapshot, and misses no change | held | |
 | Live lists, counts and sums equal a view's; `verify` passes | held | |
