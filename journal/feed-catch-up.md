@@ -25,7 +25,7 @@ Leaders send the changes of system keys, such as idempotency records and the ind
 
 ## Verdict of the sweep
 
-With the fix, `TestSeeds` passed about 5,000 seeds from 1,301 at 166271cd, and about 6,200 from 6,501 at d2b6a6e3: no wrong answer, and no failure of liveness. Real processes were not checked.
+With the fix, `TestSeeds` ran about 5,000 seeds from 1,301 at 166271cd, and about 6,200 from 6,501 at d2b6a6e3. None had a wrong answer. Real processes were not checked.
 
-The limit of 30 s can still be met by chance. The feed's end took over 6 s in 24 of those seeds, and 28 s in seed 1754. There the servers answered a receive of the lagging
-partition in about 10 ms. The simulator's workers draw a partition for each receive, so they spent most of the time in waits of 200 ms for the two drained ones. That workload is unchanged.
+Seed 12759 still exceeds the 30 s, and seed 1754 needs 28 s. The servers answer a receive of the lagging partition quickly there. But the simulator's workers draw a partition for
+each receive, so they spend most of the time in waits of 200 ms for the drained ones.
