@@ -84,7 +84,7 @@ export class ViewRun {
     else if (compareKeys(scannedEnd, end) < 0 && scans.length < limits.limitedScans) scans.push(create(wire.LimitedScanSchema, { shard, start, scannedEnd, end }));
   }
 
-  /** A denial may depend on an object (R1) that is not in the read set, so it holds only if all reads have stayed current. */
+  /** A denial may depend on an object (A1) that is not in the read set, so it holds only if all reads have stayed current. */
   recordDenial(): void {
     this.#wasDenied = true;
     this.needsValidation ||= this.set.size > 0;

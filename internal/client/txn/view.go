@@ -121,7 +121,7 @@ func (t *Tx) refreshSet(isFinal bool) error {
 	return nil
 }
 
-// wasDenied reports whether a denial has ended the run. That may depend on an object (R1) which is not in the read set,
+// wasDenied reports whether a denial has ended the run. That may depend on an object (A1) which is not in the read set,
 // so it holds only if all reads have stayed current. The object may have left a query's result, and joined it again.
 func (t *Tx) wasDenied() bool { return errors.Is(t.runError, ErrPermissionDenied) }
 

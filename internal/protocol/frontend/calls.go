@@ -216,7 +216,7 @@ func (g *callGroup) takeItems(c *call, response *wire.ShardResponse) {
 }
 
 // selectTraversed takes the items of a leader that has followed references from keys without knowing the client's rights.
-// If it has passed a forbidden object, only those of keys remain, because a subscription would reveal its referents (R1).
+// If it has passed a forbidden object, only those of keys remain, because a subscription would reveal its referents (A1).
 func (s *session) selectTraversed(items []*wire.Item, keys []string) []*wire.Item {
 	readable := s.selectReadable(items)
 	if len(readable) == len(items) {

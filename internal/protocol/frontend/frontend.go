@@ -120,7 +120,7 @@ type Identity struct {
 	IsMaintenance bool
 	// ReadablePrefixes has the application keys that CanRead accepts, unless that is nil.
 	ReadablePrefixes []string
-	// Ranges, unless nil, allows further objects by their values (R1). It needs CanRead.
+	// Ranges, unless nil, allows further objects by their values (A1). It needs CanRead.
 	Ranges index.Restrictions
 	// RightsName is needed with Ranges. It is equal only for clients that may read the same objects.
 	RightsName string

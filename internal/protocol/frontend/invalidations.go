@@ -66,7 +66,7 @@ func (s *session) moveInvalidations() {
 
 func (st *sessionTable) subscribe(s *session, items []*wire.Item) {
 	for _, item := range items {
-		if item.Counter != "" || item.SpeculativeBallot != 0 || s.isConditional(item.Key) { // the next version may be hidden (R1)
+		if item.Counter != "" || item.SpeculativeBallot != 0 || s.isConditional(item.Key) { // the next version may be hidden (A1)
 			continue
 		}
 		version := item.Version

@@ -10,7 +10,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/protocol/watch"
 )
 
-// This file enforces rights on ranges (R1). A key is conditional for a session if only a range covers it. A version of
+// This file enforces rights on ranges (A1). A key is conditional for a session if only a range covers it. A version of
 // its object is hidden unless it exists and is in such a range, and no response may tell two hidden versions apart.
 //
 // session.canRead refuses every conditional key, so whatever does not know of ranges leaves those objects out.

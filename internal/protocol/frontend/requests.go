@@ -131,7 +131,7 @@ func (h *Frontend) startRequest(op *operation, request *wire.Request) {
 	}
 }
 
-// guardRequest reports whether request waits for the check of its conditional keys (R1).
+// guardRequest reports whether request waits for the check of its conditional keys (A1).
 func (h *Frontend) guardRequest(op *operation, request *wire.Request) bool {
 	refuse := func(failure *wire.Failure) {
 		if op.isCommit {

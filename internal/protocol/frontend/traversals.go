@@ -21,7 +21,7 @@ func (rs *readService) traverse(op *operation, request *wire.TraverseRequest) {
 
 // continueTraversal starts the next round of t, or ends it.
 func (rs *readService) continueTraversal(t *traversal) {
-	if key, found := t.findUnreadableKey(); found && t.session.isConditional(key) { // the client walks on by itself (R1)
+	if key, found := t.findUnreadableKey(); found && t.session.isConditional(key) { // the client walks on by itself (A1)
 		t.finish(&wire.Response{Items: t.Items, Truncated: true})
 		return
 	} else if found {

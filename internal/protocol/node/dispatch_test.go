@@ -12,7 +12,7 @@ import (
 // A new list in a PeerBatch must not overtake queued messages by accident.
 func TestEveryListOfAPeerBatchIsQueuedOrderedOrIndependent(t *testing.T) {
 	queued := []protoreflect.Name{
-		"forwarded_commits", "forwarded_calls", "forwarded_responses", "releases", "watch_pushes", "relayed",
+		"forwarded_commits", "forwarded_calls", "forwarded_responses", "releases", "watch_pushes", "relayed_watch_pushes", "relayed",
 	}
 	independent := []protoreflect.Name{"contended_runs", "watermark_queries", "watermark_shards", "watermarks", "silent_servers", "feed_requests"}
 	fields := new(wire.PeerBatch).ProtoReflect().Descriptor().Fields()

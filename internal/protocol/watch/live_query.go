@@ -32,7 +32,7 @@ type queryName struct {
 	filterName string
 }
 
-// MemberFilter leaves objects out of a client's live queries (R1).
+// MemberFilter leaves objects out of a client's live queries (A1).
 type MemberFilter struct {
 	// Name is equal only for filters that hide the same bodies.
 	Name string

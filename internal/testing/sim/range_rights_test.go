@@ -132,7 +132,7 @@ func (l *transferLoad) readRange(c *client, t *task) {
 	}))
 }
 
-// No response shows an object outside a range or confirms a guess about it, and its departure fails no transaction (R1).
+// No response shows an object outside a range or confirms a guess about it, and its departure fails no transaction (A1).
 func TestRangeRightsUnderTransfers(t *testing.T) {
 	t.Parallel()
 	counters := runSeeds(t, max(*seedCount/50, 1), func(seed uint64, trace io.Writer) Result {
