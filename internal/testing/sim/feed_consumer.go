@@ -33,6 +33,7 @@ func (s *simulation) runConsumerWorker(c changefeed.Client, t *task) {
 	put := &wire.PutConsumerRequest{Consumer: &wire.Consumer{
 		Name: consumerName, Cursor: feedcursor.Earliest, IsShared: s.config.feed.isConsumerShared, PartitionCount: s.config.feed.partitionCount,
 	}}
+	var busyPartition *uint32
 	for exists := false; !t.isStopped; {
 		var err error
 		var hasBatch bool
@@ -41,7 +42,7 @@ func (s *simulation) runConsumerWorker(c changefeed.Client, t *task) {
 			if exists = err == nil; needsVersion3(err) {
 				err = t.sleep(pollInterval)
 			}
-		} else if hasBatch, err = s.consumeBatch(c, t); !hasBatch && s.isStateFinal && s.isConsumerAtEnd(c, t) {
+		} else if hasBatch, err = s.consumeBatch(c, t, &busyPartition); !hasBatch && s.isStateFinal && s.isConsumerAtEnd(c, t) {
 			return
 		}
 		if s.checkClientError(err); err != nil {
@@ -51,7 +52,8 @@ func (s *simulation) runConsumerWorker(c changefeed.Client, t *task) {
 	}
 }
 
-func (s *simulation) consumeBatch(c changefeed.Client, t *task) (hasBatch bool, err error) {
+// consumeBatch keeps in busyPartition the partition of its batch, or nil without one. After the faults, it receives from that again.
+func (s *simulation) consumeBatch(c changefeed.Client, t *task, busyPartition **uint32) (hasBatch bool, err error) {
 	lease := s.random.drawDuration(50*time.Millisecond, time.Second)
 	request := &wire.ReceiveRequest{Consumer: consumerName, WaitMs: drawElement[uint32](s.random, 0, 300), LeaseMs: uint32(lease.Milliseconds())}
 	if s.isInjectingFaults {
@@ -62,6 +64,10 @@ func (s *simulation) consumeBatch(c changefeed.Client, t *task) (hasBatch bool, 
 	if count := s.config.feed.partitionCount; count > 0 {
 		request.Partition, request.PartitionCount = new(s.random.Uint32N(count)), count
 	}
+	if *busyPartition != nil && !s.isInjectingFaults {
+		request.Partition = *busyPartition
+	}
+	*busyPartition = nil
 	page, err := c.ReceiveBatch(t, request)
 	if err != nil || len(page.Transactions) == 0 {
 		if err == nil && request.WaitMs == 0 {
@@ -69,6 +75,7 @@ func (s *simulation) consumeBatch(c changefeed.Client, t *task) (hasBatch bool, 
 		}
 		return false, err
 	}
+	*busyPartition = request.Partition
 	a := &s.consumer
 	a.events = append(a.events, consumerEvent{page.Transactions, request.GetPartition(), false})
 	if request.Partition != nil {
