@@ -30,6 +30,6 @@ Three runs used the build of `test/race/run` that always uses the helper threads
 | The event loop and its helpers have no data race | held | `test/race/run`, and the two runs with the race detector |
 | A planned switch loses no commit, and a lost site is fenced | broken and fixed | the first two faults |
 | A traversal reveals no reference of an unreadable object | held | `TestRangeRights`; redirects, referents and refreshes were only read |
-| The limit of TLS handshakes, the pacing of large pages and the backoff of dials | not checked | only read |
+| The limit of TLS handshakes and the pacing of large pages | not checked | only read |
 
-No existing test of this area had become weaker.
+No existing test of this area had become weaker, apart from the case of `late_server_test.go` that was removed with the backoff of dials.
