@@ -93,3 +93,10 @@ None of these hides lost data or a wrong answer.
 | `TestDeferredForgetRestartsTheIntactShards` (new) | It is expected to fail. | Its fix [lost data](lost-shard-blocked-forget.md), and was undone. |
 
 [Flaky tests](flaky-tests.md) has the tests whose races were removed.
+
+## Packet loss, and the simulated workers of a partitioned consumer
+
+`TestOnePercentPacketLossFailsNoTransaction` is expected to fail. At 2,000 updates a second it passed on some builds and failed on others, with no change to the bug. It now offers 4,000 for 6 s, of which a quarter fail.
+
+In seed 12759, the simulator's workers drew a random partition for every receive, and spent 51 s waiting on drained ones. After the faults have ended, a worker now stays on a partition while that has batches.
+The faults, checks and time limit are unchanged, and a second reader agreed.

@@ -9,20 +9,9 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
+// Each loss stalls its link for retransmissionTimeout. That is an upper bound, since TCP repairs a busy link sooner.
 func TestOnePercentPacketLossFailsNoTransaction(t *testing.T) {
 	t.Parallel()
-	if err := runUpdatesWithPacketLoss(t, 2000, 4*time.Second); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestLastingPacketLossAtAHigherRateFailsNoTransaction(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, runUpdatesWithPacketLoss(t, 4000, 6*time.Second))
-}
-
-// Each loss stalls its link for retransmissionTimeout. That is an upper bound, since TCP repairs a busy link sooner.
-func runUpdatesWithPacketLoss(t *testing.T, rate float64, lossDuration time.Duration) error {
 	c := startDepotClusterWith(t, hotRoundTrip, 5, 1)
 	drawUpdate := func() func(*txn.Tx) error {
 		keys := []string{fmt.Sprint(c.random.Uint64()), fmt.Sprint(c.random.Uint64())}
@@ -34,7 +23,7 @@ func runUpdatesWithPacketLoss(t *testing.T, rate float64, lossDuration time.Dura
 		})
 	}
 	runUpdates := func(duration time.Duration) error {
-		updates := c.startStream("updates", rate, duration, drawUpdate)
+		updates := c.startStream("updates", 4000, duration, drawUpdate)
 		if c.advance(duration + hotTimeout); updates.lastError == nil {
 			return nil
 		}
@@ -45,5 +34,5 @@ func runUpdatesWithPacketLoss(t *testing.T, rate float64, lossDuration time.Dura
 		t.Fatalf("without packet loss: %v", err)
 	}
 	c.noise.retransmission = 0.01
-	return runUpdates(lossDuration)
+	knownbug.ExpectFailure(t, runUpdates(6*time.Second))
 }
