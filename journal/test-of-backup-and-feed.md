@@ -31,9 +31,10 @@ No existing test of these packages had become weaker.
 
 ## Finds
 
-**A key's history hid an ended exclusion.** After `--exclude-prefix pos/` had been set and removed, `changes --key pos/1 --since TIME` printed two of three changes, and succeeded. The retention now records when each exclusion
-ended, and such a read fails as expired. The end is the request's time plus 10 s, so a change is still omitted silently if both its session server and its leaders learn of the request later than that.
-A shard's last excluded commit would be exact, but never passes while any other prefix is excluded. Test: `TestChangeFeed/previous_values_and_exclusion`.
+**A key's history hid an ended exclusion.** After `--exclude-prefix pos/` had been set and removed, `changes --key pos/1 --since TIME` printed two of three changes, and succeeded. The first fix recorded the end of each exclusion in the
+retention, as the request's time plus 10 s. That still omitted a change silently if both its session server and its leaders learned of the request later. A shard's last excluded commit is exact, but never passes while any other
+prefix is excluded. So an excluded commit now names its prefixes and its wall time, each shard keeps the highest times for each prefix, and a read of one key that would pass them fails as expired. Beyond 128 prefixes, the empty
+prefix replaces the first ones, which only refuses more reads. Tests: `TestKeyHistoryFailsAfterALateExcludedCommit` and `TestChangeFeed/previous_values_and_exclusion`.
 
 **One transaction closed its reader's connection.** 16 MiB of writes, 16 MiB of edited objects and their previous values make a page of 48 MiB, and a client's queue has 32 MiB. The next response, such as that of a lease's renewal,
 closed the connection. At 100 Mbit/s a consumer got nothing in 20 s, and got the batch in 3 s without previous values. One large frame no longer counts towards the queue, and the batch arrives in 4.4 s.

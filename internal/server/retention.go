@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
@@ -21,7 +20,6 @@ func (s *Server) setChangeRetention(ctx context.Context, request *wire.AdminRequ
 	}
 	return s.changeMetadata(ctx, request.MetadataCondition, response, func(_ *txn.Tx, draft *wire.Metadata) error {
 		if _, exists := draft.Get(wire.RetentionKind, wire.RetentionName); !exists || !retention.KeepsExisting {
-			retention.RecordEndedExclusions(draft.FindChangeRetention(nil), time.Now())
 			draft.SetChangeRetention(retention)
 		}
 		return nil

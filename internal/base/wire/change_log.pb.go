@@ -643,6 +643,7 @@ type ShardChangesResponse struct {
 	UnretainedTime uint64                 `protobuf:"varint,4,opt,name=unretained_time,json=unretainedTime,proto3" json:"unretained_time,omitempty"` // if this is above after, the fields above are unset
 	HighestTime    uint64                 `protobuf:"varint,5,opt,name=highest_time,json=highestTime,proto3" json:"highest_time,omitempty"`          // at least the time of every commit that was acknowledged before the request
 	SlowestShard   uint32                 `protobuf:"varint,6,opt,name=slowest_shard,json=slowestShard,proto3" json:"slowest_shard,omitempty"`       // has the lowest resolved time
+	Omissions      []*Omission            `protobuf:"bytes,7,rep,name=omissions,proto3" json:"omissions,omitempty"`                                  // for a filter of one key: those of the shards, at least up to through
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -717,6 +718,13 @@ func (x *ShardChangesResponse) GetSlowestShard() uint32 {
 		return x.SlowestShard
 	}
 	return 0
+}
+
+func (x *ShardChangesResponse) GetOmissions() []*Omission {
+	if x != nil {
+		return x.Omissions
+	}
+	return nil
 }
 
 type ShardChanges struct {
@@ -875,14 +883,15 @@ const file_qgraph_wire_v1_change_log_proto_rawDesc = "" +
 	"\fChangeFilter\x12$\n" +
 	"\x0efirst_key_hash\x18\x01 \x01(\aR\ffirstKeyHash\x12\"\n" +
 	"\rlast_key_hash\x18\x02 \x01(\aR\vlastKeyHash\x12\x19\n" +
-	"\bsince_us\x18\x03 \x01(\x03R\asinceUs\"\xfa\x01\n" +
+	"\bsince_us\x18\x03 \x01(\x03R\asinceUs\"\xb2\x02\n" +
 	"\x14ShardChangesResponse\x124\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1c.qgraph.wire.v1.ShardChangesR\x06shards\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12!\n" +
 	"\fis_truncated\x18\x03 \x01(\bR\visTruncated\x12'\n" +
 	"\x0funretained_time\x18\x04 \x01(\x04R\x0eunretainedTime\x12!\n" +
 	"\fhighest_time\x18\x05 \x01(\x04R\vhighestTime\x12#\n" +
-	"\rslowest_shard\x18\x06 \x01(\rR\fslowestShard\".\n" +
+	"\rslowest_shard\x18\x06 \x01(\rR\fslowestShard\x126\n" +
+	"\tomissions\x18\a \x03(\v2\x18.qgraph.wire.v1.OmissionR\tomissions\".\n" +
 	"\fShardChanges\x12\x18\n" +
 	"\achanges\x18\x02 \x01(\fR\achangesJ\x04\b\x01\x10\x02\"\x8b\x01\n" +
 	"\x12ChangeCopyResponse\x123\n" +
@@ -919,6 +928,7 @@ var file_qgraph_wire_v1_change_log_proto_goTypes = []any{
 	(*ChangeCopyResponse)(nil),   // 11: qgraph.wire.v1.ChangeCopyResponse
 	(*Write)(nil),                // 12: qgraph.wire.v1.Write
 	(*Add)(nil),                  // 13: qgraph.wire.v1.Add
+	(*Omission)(nil),             // 14: qgraph.wire.v1.Omission
 }
 var file_qgraph_wire_v1_change_log_proto_depIdxs = []int32{
 	12, // 0: qgraph.wire.v1.LoggedChange.writes:type_name -> qgraph.wire.v1.Write
@@ -930,12 +940,13 @@ var file_qgraph_wire_v1_change_log_proto_depIdxs = []int32{
 	1,  // 6: qgraph.wire.v1.ChangeRange.end:type_name -> qgraph.wire.v1.ChangePosition
 	8,  // 7: qgraph.wire.v1.ShardChangesRequest.filter:type_name -> qgraph.wire.v1.ChangeFilter
 	10, // 8: qgraph.wire.v1.ShardChangesResponse.shards:type_name -> qgraph.wire.v1.ShardChanges
-	4,  // 9: qgraph.wire.v1.ChangeCopyResponse.blocks:type_name -> qgraph.wire.v1.ChangeBlock
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	14, // 9: qgraph.wire.v1.ShardChangesResponse.omissions:type_name -> qgraph.wire.v1.Omission
+	4,  // 10: qgraph.wire.v1.ChangeCopyResponse.blocks:type_name -> qgraph.wire.v1.ChangeBlock
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_change_log_proto_init() }

@@ -246,6 +246,13 @@ func (m *ShardChangesResponse) CloneVT() *ShardChangesResponse {
 		}
 		r.Shards = tmpContainer
 	}
+	if rhs := m.Omissions; rhs != nil {
+		tmpContainer := make([]*Omission, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Omissions = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -884,6 +891,18 @@ func (m *ShardChangesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Omissions) > 0 {
+		for iNdEx := len(m.Omissions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Omissions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3a
+		}
+	}
 	if m.SlowestShard != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlowestShard))
 		i--
@@ -1275,6 +1294,12 @@ func (m *ShardChangesResponse) SizeVT() (n int) {
 	}
 	if m.SlowestShard != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SlowestShard))
+	}
+	if len(m.Omissions) > 0 {
+		for _, e := range m.Omissions {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2776,6 +2801,40 @@ func (m *ShardChangesResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Omissions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Omissions = append(m.Omissions, &Omission{})
+			if err := m.Omissions[len(m.Omissions)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

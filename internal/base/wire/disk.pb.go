@@ -1123,10 +1123,11 @@ type ShardState struct {
 	UnretainedTime        uint64                 `protobuf:"varint,171,opt,name=unretained_time,json=unretainedTime,proto3" json:"unretained_time,omitempty"`          // the highest time of a commit that is no change
 	ApplicationTime       *uint64                `protobuf:"varint,173,opt,name=application_time,json=applicationTime,proto3,oneof" json:"application_time,omitempty"` // the highest time of a change with a key outside the system prefix; unset: unknown
 	ExcludedTime          uint64                 `protobuf:"varint,174,opt,name=excluded_time,json=excludedTime,proto3" json:"excluded_time,omitempty"`                // the highest time of a commit that a retention has excluded
-	Retention             *RetentionEntry        `protobuf:"bytes,172,opt,name=retention,proto3" json:"retention,omitempty"`                                           // the last one
-	HasPlacedObjects      bool                   `protobuf:"varint,11,opt,name=has_placed_objects,json=hasPlacedObjects,proto3" json:"has_placed_objects,omitempty"`   // a relocation has committed on this shard
-	HasNoCounters         bool                   `protobuf:"varint,12,opt,name=has_no_counters,json=hasNoCounters,proto3" json:"has_no_counters,omitempty"`            // no counter has ever been stored on this shard
-	Records               []byte                 `protobuf:"bytes,5,opt,name=records,proto3" json:"records,omitempty"`                                                 // see package outcome
+	Omissions             []*Omission            `protobuf:"bytes,175,rep,name=omissions,proto3" json:"omissions,omitempty"`
+	Retention             *RetentionEntry        `protobuf:"bytes,172,opt,name=retention,proto3" json:"retention,omitempty"`                                         // the last one
+	HasPlacedObjects      bool                   `protobuf:"varint,11,opt,name=has_placed_objects,json=hasPlacedObjects,proto3" json:"has_placed_objects,omitempty"` // a relocation has committed on this shard
+	HasNoCounters         bool                   `protobuf:"varint,12,opt,name=has_no_counters,json=hasNoCounters,proto3" json:"has_no_counters,omitempty"`          // no counter has ever been stored on this shard
+	Records               []byte                 `protobuf:"bytes,5,opt,name=records,proto3" json:"records,omitempty"`                                               // see package outcome
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -1229,6 +1230,13 @@ func (x *ShardState) GetExcludedTime() uint64 {
 		return x.ExcludedTime
 	}
 	return 0
+}
+
+func (x *ShardState) GetOmissions() []*Omission {
+	if x != nil {
+		return x.Omissions
+	}
+	return nil
 }
 
 func (x *ShardState) GetRetention() *RetentionEntry {
@@ -1433,7 +1441,7 @@ const file_qgraph_wire_v1_disk_proto_rawDesc = "" +
 	"\x13configuration_index\x18\x05 \x01(\x04R\x12configurationIndex\x12I\n" +
 	"\x14configuration_ballot\x18\x06 \x01(\v2\x16.qgraph.wire.v1.BallotR\x13configurationBallot\x12.\n" +
 	"\x06suffix\x18\a \x03(\v2\x16.qgraph.wire.v1.AcceptR\x06suffix\x12\x1c\n" +
-	"\ttombstone\x18\b \x01(\bR\ttombstoneJ\x06\b\xaa\x01\x10\xab\x01\"\xc7\x05\n" +
+	"\ttombstone\x18\b \x01(\bR\ttombstoneJ\x06\b\xaa\x01\x10\xab\x01\"\x80\x06\n" +
 	"\n" +
 	"ShardState\x12#\n" +
 	"\rlow_watermark\x18\x01 \x01(\x04R\flowWatermark\x126\n" +
@@ -1446,7 +1454,8 @@ const file_qgraph_wire_v1_disk_proto_rawDesc = "" +
 	"\x0fchange_position\x18\xaa\x01 \x01(\v2\x1e.qgraph.wire.v1.ChangePositionR\x0echangePosition\x12(\n" +
 	"\x0funretained_time\x18\xab\x01 \x01(\x04R\x0eunretainedTime\x12/\n" +
 	"\x10application_time\x18\xad\x01 \x01(\x04H\x00R\x0fapplicationTime\x88\x01\x01\x12$\n" +
-	"\rexcluded_time\x18\xae\x01 \x01(\x04R\fexcludedTime\x12=\n" +
+	"\rexcluded_time\x18\xae\x01 \x01(\x04R\fexcludedTime\x127\n" +
+	"\tomissions\x18\xaf\x01 \x03(\v2\x18.qgraph.wire.v1.OmissionR\tomissions\x12=\n" +
 	"\tretention\x18\xac\x01 \x01(\v2\x1e.qgraph.wire.v1.RetentionEntryR\tretention\x12,\n" +
 	"\x12has_placed_objects\x18\v \x01(\bR\x10hasPlacedObjects\x12&\n" +
 	"\x0fhas_no_counters\x18\f \x01(\bR\rhasNoCounters\x12\x18\n" +
@@ -1496,7 +1505,8 @@ var file_qgraph_wire_v1_disk_proto_goTypes = []any{
 	(*Accept)(nil),            // 20: qgraph.wire.v1.Accept
 	(*IndexCatalog)(nil),      // 21: qgraph.wire.v1.IndexCatalog
 	(*ChangePosition)(nil),    // 22: qgraph.wire.v1.ChangePosition
-	(*RetentionEntry)(nil),    // 23: qgraph.wire.v1.RetentionEntry
+	(*Omission)(nil),          // 23: qgraph.wire.v1.Omission
+	(*RetentionEntry)(nil),    // 24: qgraph.wire.v1.RetentionEntry
 }
 var file_qgraph_wire_v1_disk_proto_depIdxs = []int32{
 	5,  // 0: qgraph.wire.v1.LogBatch.promises:type_name -> qgraph.wire.v1.Promise
@@ -1521,12 +1531,13 @@ var file_qgraph_wire_v1_disk_proto_depIdxs = []int32{
 	14, // 19: qgraph.wire.v1.ShardState.votes:type_name -> qgraph.wire.v1.UndecidedVote
 	21, // 20: qgraph.wire.v1.ShardState.catalog:type_name -> qgraph.wire.v1.IndexCatalog
 	22, // 21: qgraph.wire.v1.ShardState.change_position:type_name -> qgraph.wire.v1.ChangePosition
-	23, // 22: qgraph.wire.v1.ShardState.retention:type_name -> qgraph.wire.v1.RetentionEntry
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	23, // 22: qgraph.wire.v1.ShardState.omissions:type_name -> qgraph.wire.v1.Omission
+	24, // 23: qgraph.wire.v1.ShardState.retention:type_name -> qgraph.wire.v1.RetentionEntry
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_disk_proto_init() }

@@ -461,6 +461,13 @@ func (m *ShardState) CloneVT() *ShardState {
 		tmpVal := *rhs
 		r.ApplicationTime = &tmpVal
 	}
+	if rhs := m.Omissions; rhs != nil {
+		tmpContainer := make([]*Omission, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Omissions = tmpContainer
+	}
 	if rhs := m.Records; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1570,6 +1577,20 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Omissions) > 0 {
+		for iNdEx := len(m.Omissions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Omissions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xa
+			i--
+			dAtA[i] = 0xfa
+		}
+	}
 	if m.ExcludedTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExcludedTime))
 		i--
@@ -2256,6 +2277,12 @@ func (m *ShardState) SizeVT() (n int) {
 	}
 	if m.ExcludedTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExcludedTime))
+	}
+	if len(m.Omissions) > 0 {
+		for _, e := range m.Omissions {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5432,6 +5459,40 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 175:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Omissions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Omissions = append(m.Omissions, &Omission{})
+			if err := m.Omissions[len(m.Omissions)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,25 +2,28 @@ package wire
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
-	"time"
 )
 
-func TestEndedExclusionsAreBoundedAndCoverEveryFormerPrefix(t *testing.T) {
-	const count = 3 * MaxFeedPrefixes
-	var retention *ChangeRetention
-	for index := range count + 1 {
-		next := &ChangeRetention{ExcludedPrefixes: []string{"gps/", fmt.Sprintf("%d/", index)}}
-		next.RecordEndedExclusions(retention, time.Unix(int64(index), 0))
-		retention = next
-	}
-	if len(retention.EndedExclusions) != MaxFeedPrefixes {
-		t.Errorf("the retention has %d ended exclusions, expected %d", len(retention.EndedExclusions), MaxFeedPrefixes)
-	}
+func TestOmissionsAreBoundedAndCoverEveryPrefix(t *testing.T) {
+	const count = 3 * maxOmissionCount
+	var omissions, added []*Omission
 	for index := range count {
-		key, expected := fmt.Sprintf("%d/key", index), time.Unix(int64(max(index, count-MaxFeedPrefixes)+1), 0).Add(exclusionEndDelay).UnixMicro()
-		if actual := retention.FindExclusionEnd(key); actual != expected {
-			t.Errorf("FindExclusionEnd(%q) returned %d, expected %d", key, actual, expected)
+		for _, prefix := range []string{"gps/", fmt.Sprintf("%d/", index)} {
+			next := &Omission{Prefix: prefix, WallTimeUs: int64(count - index), CommitTime: uint64(index + 1)}
+			omissions, added = MergeOmissions(omissions, next), append(added, next)
+		}
+	}
+	if len(omissions) > maxOmissionCount {
+		t.Errorf("the result has %d omissions, expected at most %d", len(omissions), maxOmissionCount)
+	}
+	for _, expected := range added {
+		if !slices.ContainsFunc(omissions, func(actual *Omission) bool {
+			return strings.HasPrefix(expected.Prefix, actual.Prefix) && actual.WallTimeUs >= expected.WallTimeUs && actual.CommitTime >= expected.CommitTime
+		}) {
+			t.Errorf("no omission covers %v", expected)
 		}
 	}
 }

@@ -339,7 +339,6 @@ type ChangeRetention struct {
 	KeepsExisting    bool                   `protobuf:"varint,4,opt,name=keeps_existing,json=keepsExisting,proto3" json:"keeps_existing,omitempty"`         // in a request: it has no effect if the cluster has a retention
 	PreviousPrefixes []string               `protobuf:"bytes,5,rep,name=previous_prefixes,json=previousPrefixes,proto3" json:"previous_prefixes,omitempty"` // the changes of these keys have the body that they replace
 	ExcludedPrefixes []string               `protobuf:"bytes,6,rep,name=excluded_prefixes,json=excludedPrefixes,proto3" json:"excluded_prefixes,omitempty"` // an attempt that changes only these application keys is not retained
-	EndedExclusions  []*EndedExclusion      `protobuf:"bytes,7,rep,name=ended_exclusions,json=endedExclusions,proto3" json:"ended_exclusions,omitempty"`    // in the entity; the oldest first
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -416,66 +415,6 @@ func (x *ChangeRetention) GetExcludedPrefixes() []string {
 	return nil
 }
 
-func (x *ChangeRetention) GetEndedExclusions() []*EndedExclusion {
-	if x != nil {
-		return x.EndedExclusions
-	}
-	return nil
-}
-
-// EndedExclusion is a former element of ChangeRetention.excluded_prefixes.
-type EndedExclusion struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Prefix        string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	WallTimeUs    int64                  `protobuf:"varint,2,opt,name=wall_time_us,json=wallTimeUs,proto3" json:"wall_time_us,omitempty"` // changes of its keys with an earlier time may be missing
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *EndedExclusion) Reset() {
-	*x = EndedExclusion{}
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *EndedExclusion) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*EndedExclusion) ProtoMessage() {}
-
-func (x *EndedExclusion) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use EndedExclusion.ProtoReflect.Descriptor instead.
-func (*EndedExclusion) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *EndedExclusion) GetPrefix() string {
-	if x != nil {
-		return x.Prefix
-	}
-	return ""
-}
-
-func (x *EndedExclusion) GetWallTimeUs() int64 {
-	if x != nil {
-		return x.WallTimeUs
-	}
-	return 0
-}
-
 type ServerInfo struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -491,7 +430,7 @@ type ServerInfo struct {
 
 func (x *ServerInfo) Reset() {
 	*x = ServerInfo{}
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[4]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +442,7 @@ func (x *ServerInfo) String() string {
 func (*ServerInfo) ProtoMessage() {}
 
 func (x *ServerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[4]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +455,7 @@ func (x *ServerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerInfo.ProtoReflect.Descriptor instead.
 func (*ServerInfo) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{4}
+	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ServerInfo) GetId() uint32 {
@@ -580,7 +519,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[5]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +531,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[5]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +544,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{5}
+	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Restore) GetId() uint64 {
@@ -638,7 +577,7 @@ type ReplicaSet struct {
 
 func (x *ReplicaSet) Reset() {
 	*x = ReplicaSet{}
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[6]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +589,7 @@ func (x *ReplicaSet) String() string {
 func (*ReplicaSet) ProtoMessage() {}
 
 func (x *ReplicaSet) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[6]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +602,7 @@ func (x *ReplicaSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSet.ProtoReflect.Descriptor instead.
 func (*ReplicaSet) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{6}
+	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReplicaSet) GetServers() []uint32 {
@@ -684,7 +623,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[7]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +635,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[7]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +648,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{7}
+	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Plan) GetInputsDigest() uint64 {
@@ -738,7 +677,7 @@ type Outage struct {
 
 func (x *Outage) Reset() {
 	*x = Outage{}
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +689,7 @@ func (x *Outage) String() string {
 func (*Outage) ProtoMessage() {}
 
 func (x *Outage) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +702,7 @@ func (x *Outage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outage.ProtoReflect.Descriptor instead.
 func (*Outage) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{8}
+	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Outage) GetServer() uint32 {
@@ -797,7 +736,7 @@ type Voter struct {
 
 func (x *Voter) Reset() {
 	*x = Voter{}
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +748,7 @@ func (x *Voter) String() string {
 func (*Voter) ProtoMessage() {}
 
 func (x *Voter) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +761,7 @@ func (x *Voter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voter.ProtoReflect.Descriptor instead.
 func (*Voter) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{9}
+	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Voter) GetServer() uint32 {
@@ -850,7 +789,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +801,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +814,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{10}
+	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Configuration) GetVoters() []*Voter {
@@ -902,7 +841,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[11]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +853,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[11]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +866,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{11}
+	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Ballot) GetRound() uint64 {
@@ -980,7 +919,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +931,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +944,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{12}
+	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NodeStatus) GetServer() uint32 {
@@ -1202,7 +1141,7 @@ type Contacts struct {
 
 func (x *Contacts) Reset() {
 	*x = Contacts{}
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[13]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1153,7 @@ func (x *Contacts) String() string {
 func (*Contacts) ProtoMessage() {}
 
 func (x *Contacts) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[13]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1166,7 @@ func (x *Contacts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contacts.ProtoReflect.Descriptor instead.
 func (*Contacts) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{13}
+	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Contacts) GetServers() []uint32 {
@@ -1267,7 +1206,7 @@ type KeyConflict struct {
 
 func (x *KeyConflict) Reset() {
 	*x = KeyConflict{}
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[14]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1218,7 @@ func (x *KeyConflict) String() string {
 func (*KeyConflict) ProtoMessage() {}
 
 func (x *KeyConflict) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[14]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1231,7 @@ func (x *KeyConflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyConflict.ProtoReflect.Descriptor instead.
 func (*KeyConflict) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{14}
+	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *KeyConflict) GetKey() string {
@@ -1352,7 +1291,7 @@ type PrincipalLoad struct {
 
 func (x *PrincipalLoad) Reset() {
 	*x = PrincipalLoad{}
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[15]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1303,7 @@ func (x *PrincipalLoad) String() string {
 func (*PrincipalLoad) ProtoMessage() {}
 
 func (x *PrincipalLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[15]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1316,7 @@ func (x *PrincipalLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrincipalLoad.ProtoReflect.Descriptor instead.
 func (*PrincipalLoad) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{15}
+	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PrincipalLoad) GetPrincipal() string {
@@ -1449,7 +1388,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[16]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +1400,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[16]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1413,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{16}
+	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReplicaStatus) GetShard() uint32 {
@@ -1617,7 +1556,7 @@ type PendingAttempt struct {
 
 func (x *PendingAttempt) Reset() {
 	*x = PendingAttempt{}
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[17]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1568,7 @@ func (x *PendingAttempt) String() string {
 func (*PendingAttempt) ProtoMessage() {}
 
 func (x *PendingAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[17]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1581,7 @@ func (x *PendingAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingAttempt.ProtoReflect.Descriptor instead.
 func (*PendingAttempt) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{17}
+	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PendingAttempt) GetAttemptTime() uint64 {
@@ -1724,7 +1663,7 @@ const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\x04call\x18\x05 \x03(\tR\x04call\x12\x18\n" +
 	"\amonitor\x18\x06 \x01(\bR\amonitor\x12\x14\n" +
 	"\x05admin\x18\a \x01(\bR\x05admin\x12\x16\n" +
-	"\x06ranges\x18\b \x03(\tR\x06ranges\"\xa8\x02\n" +
+	"\x06ranges\x18\b \x03(\tR\x06ranges\"\xe3\x01\n" +
 	"\x0fChangeRetention\x12\x1c\n" +
 	"\n" +
 	"max_age_ms\x18\x01 \x01(\x04R\bmaxAgeMs\x12\x1b\n" +
@@ -1732,12 +1671,7 @@ const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\x04R\x02id\x12%\n" +
 	"\x0ekeeps_existing\x18\x04 \x01(\bR\rkeepsExisting\x12+\n" +
 	"\x11previous_prefixes\x18\x05 \x03(\tR\x10previousPrefixes\x12+\n" +
-	"\x11excluded_prefixes\x18\x06 \x03(\tR\x10excludedPrefixes\x12I\n" +
-	"\x10ended_exclusions\x18\a \x03(\v2\x1e.qgraph.wire.v1.EndedExclusionR\x0fendedExclusions\"J\n" +
-	"\x0eEndedExclusion\x12\x16\n" +
-	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12 \n" +
-	"\fwall_time_us\x18\x02 \x01(\x03R\n" +
-	"wallTimeUs\"\xb1\x01\n" +
+	"\x11excluded_prefixes\x18\x06 \x03(\tR\x10excludedPrefixesJ\x04\b\a\x10\b\"\xb1\x01\n" +
 	"\n" +
 	"ServerInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -1881,67 +1815,65 @@ func file_qgraph_wire_v1_layout_proto_rawDescGZIP() []byte {
 	return file_qgraph_wire_v1_layout_proto_rawDescData
 }
 
-var file_qgraph_wire_v1_layout_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_qgraph_wire_v1_layout_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_qgraph_wire_v1_layout_proto_goTypes = []any{
 	(*Layout)(nil),          // 0: qgraph.wire.v1.Layout
 	(*Role)(nil),            // 1: qgraph.wire.v1.Role
 	(*ChangeRetention)(nil), // 2: qgraph.wire.v1.ChangeRetention
-	(*EndedExclusion)(nil),  // 3: qgraph.wire.v1.EndedExclusion
-	(*ServerInfo)(nil),      // 4: qgraph.wire.v1.ServerInfo
-	(*Restore)(nil),         // 5: qgraph.wire.v1.Restore
-	(*ReplicaSet)(nil),      // 6: qgraph.wire.v1.ReplicaSet
-	(*Plan)(nil),            // 7: qgraph.wire.v1.Plan
-	(*Outage)(nil),          // 8: qgraph.wire.v1.Outage
-	(*Voter)(nil),           // 9: qgraph.wire.v1.Voter
-	(*Configuration)(nil),   // 10: qgraph.wire.v1.Configuration
-	(*Ballot)(nil),          // 11: qgraph.wire.v1.Ballot
-	(*NodeStatus)(nil),      // 12: qgraph.wire.v1.NodeStatus
-	(*Contacts)(nil),        // 13: qgraph.wire.v1.Contacts
-	(*KeyConflict)(nil),     // 14: qgraph.wire.v1.KeyConflict
-	(*PrincipalLoad)(nil),   // 15: qgraph.wire.v1.PrincipalLoad
-	(*ReplicaStatus)(nil),   // 16: qgraph.wire.v1.ReplicaStatus
-	(*PendingAttempt)(nil),  // 17: qgraph.wire.v1.PendingAttempt
-	nil,                     // 18: qgraph.wire.v1.NodeStatus.LastBatchTimesEntry
-	nil,                     // 19: qgraph.wire.v1.NodeStatus.CountersEntry
-	nil,                     // 20: qgraph.wire.v1.NodeStatus.GaugesEntry
-	nil,                     // 21: qgraph.wire.v1.NodeStatus.IndexWarningsEntry
-	(*ClusterRole)(nil),     // 22: qgraph.wire.v1.ClusterRole
-	(*RemoteCluster)(nil),   // 23: qgraph.wire.v1.RemoteCluster
-	(*Consumer)(nil),        // 24: qgraph.wire.v1.Consumer
-	(*StandbyProgress)(nil), // 25: qgraph.wire.v1.StandbyProgress
+	(*ServerInfo)(nil),      // 3: qgraph.wire.v1.ServerInfo
+	(*Restore)(nil),         // 4: qgraph.wire.v1.Restore
+	(*ReplicaSet)(nil),      // 5: qgraph.wire.v1.ReplicaSet
+	(*Plan)(nil),            // 6: qgraph.wire.v1.Plan
+	(*Outage)(nil),          // 7: qgraph.wire.v1.Outage
+	(*Voter)(nil),           // 8: qgraph.wire.v1.Voter
+	(*Configuration)(nil),   // 9: qgraph.wire.v1.Configuration
+	(*Ballot)(nil),          // 10: qgraph.wire.v1.Ballot
+	(*NodeStatus)(nil),      // 11: qgraph.wire.v1.NodeStatus
+	(*Contacts)(nil),        // 12: qgraph.wire.v1.Contacts
+	(*KeyConflict)(nil),     // 13: qgraph.wire.v1.KeyConflict
+	(*PrincipalLoad)(nil),   // 14: qgraph.wire.v1.PrincipalLoad
+	(*ReplicaStatus)(nil),   // 15: qgraph.wire.v1.ReplicaStatus
+	(*PendingAttempt)(nil),  // 16: qgraph.wire.v1.PendingAttempt
+	nil,                     // 17: qgraph.wire.v1.NodeStatus.LastBatchTimesEntry
+	nil,                     // 18: qgraph.wire.v1.NodeStatus.CountersEntry
+	nil,                     // 19: qgraph.wire.v1.NodeStatus.GaugesEntry
+	nil,                     // 20: qgraph.wire.v1.NodeStatus.IndexWarningsEntry
+	(*ClusterRole)(nil),     // 21: qgraph.wire.v1.ClusterRole
+	(*RemoteCluster)(nil),   // 22: qgraph.wire.v1.RemoteCluster
+	(*Consumer)(nil),        // 23: qgraph.wire.v1.Consumer
+	(*StandbyProgress)(nil), // 24: qgraph.wire.v1.StandbyProgress
 }
 var file_qgraph_wire_v1_layout_proto_depIdxs = []int32{
-	5,  // 0: qgraph.wire.v1.Layout.restore:type_name -> qgraph.wire.v1.Restore
-	22, // 1: qgraph.wire.v1.Layout.cluster_role:type_name -> qgraph.wire.v1.ClusterRole
-	23, // 2: qgraph.wire.v1.Layout.fence:type_name -> qgraph.wire.v1.RemoteCluster
-	4,  // 3: qgraph.wire.v1.Layout.servers:type_name -> qgraph.wire.v1.ServerInfo
-	6,  // 4: qgraph.wire.v1.Layout.shards:type_name -> qgraph.wire.v1.ReplicaSet
-	7,  // 5: qgraph.wire.v1.Layout.plan:type_name -> qgraph.wire.v1.Plan
-	8,  // 6: qgraph.wire.v1.Layout.outages:type_name -> qgraph.wire.v1.Outage
+	4,  // 0: qgraph.wire.v1.Layout.restore:type_name -> qgraph.wire.v1.Restore
+	21, // 1: qgraph.wire.v1.Layout.cluster_role:type_name -> qgraph.wire.v1.ClusterRole
+	22, // 2: qgraph.wire.v1.Layout.fence:type_name -> qgraph.wire.v1.RemoteCluster
+	3,  // 3: qgraph.wire.v1.Layout.servers:type_name -> qgraph.wire.v1.ServerInfo
+	5,  // 4: qgraph.wire.v1.Layout.shards:type_name -> qgraph.wire.v1.ReplicaSet
+	6,  // 5: qgraph.wire.v1.Layout.plan:type_name -> qgraph.wire.v1.Plan
+	7,  // 6: qgraph.wire.v1.Layout.outages:type_name -> qgraph.wire.v1.Outage
 	1,  // 7: qgraph.wire.v1.Layout.roles:type_name -> qgraph.wire.v1.Role
 	2,  // 8: qgraph.wire.v1.Layout.change_retention:type_name -> qgraph.wire.v1.ChangeRetention
-	3,  // 9: qgraph.wire.v1.ChangeRetention.ended_exclusions:type_name -> qgraph.wire.v1.EndedExclusion
-	6,  // 10: qgraph.wire.v1.Plan.shards:type_name -> qgraph.wire.v1.ReplicaSet
-	9,  // 11: qgraph.wire.v1.Configuration.voters:type_name -> qgraph.wire.v1.Voter
-	9,  // 12: qgraph.wire.v1.Configuration.outgoing:type_name -> qgraph.wire.v1.Voter
-	16, // 13: qgraph.wire.v1.NodeStatus.replicas:type_name -> qgraph.wire.v1.ReplicaStatus
-	18, // 14: qgraph.wire.v1.NodeStatus.last_batch_times:type_name -> qgraph.wire.v1.NodeStatus.LastBatchTimesEntry
-	17, // 15: qgraph.wire.v1.NodeStatus.pending_attempts:type_name -> qgraph.wire.v1.PendingAttempt
-	19, // 16: qgraph.wire.v1.NodeStatus.counters:type_name -> qgraph.wire.v1.NodeStatus.CountersEntry
-	20, // 17: qgraph.wire.v1.NodeStatus.gauges:type_name -> qgraph.wire.v1.NodeStatus.GaugesEntry
-	15, // 18: qgraph.wire.v1.NodeStatus.principal_loads:type_name -> qgraph.wire.v1.PrincipalLoad
-	24, // 19: qgraph.wire.v1.NodeStatus.consumers:type_name -> qgraph.wire.v1.Consumer
-	21, // 20: qgraph.wire.v1.NodeStatus.index_warnings:type_name -> qgraph.wire.v1.NodeStatus.IndexWarningsEntry
-	25, // 21: qgraph.wire.v1.NodeStatus.standby_progress:type_name -> qgraph.wire.v1.StandbyProgress
-	14, // 22: qgraph.wire.v1.NodeStatus.conflicts:type_name -> qgraph.wire.v1.KeyConflict
-	13, // 23: qgraph.wire.v1.NodeStatus.contacts:type_name -> qgraph.wire.v1.Contacts
-	10, // 24: qgraph.wire.v1.ReplicaStatus.configuration:type_name -> qgraph.wire.v1.Configuration
-	11, // 25: qgraph.wire.v1.ReplicaStatus.last_ballot:type_name -> qgraph.wire.v1.Ballot
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	5,  // 9: qgraph.wire.v1.Plan.shards:type_name -> qgraph.wire.v1.ReplicaSet
+	8,  // 10: qgraph.wire.v1.Configuration.voters:type_name -> qgraph.wire.v1.Voter
+	8,  // 11: qgraph.wire.v1.Configuration.outgoing:type_name -> qgraph.wire.v1.Voter
+	15, // 12: qgraph.wire.v1.NodeStatus.replicas:type_name -> qgraph.wire.v1.ReplicaStatus
+	17, // 13: qgraph.wire.v1.NodeStatus.last_batch_times:type_name -> qgraph.wire.v1.NodeStatus.LastBatchTimesEntry
+	16, // 14: qgraph.wire.v1.NodeStatus.pending_attempts:type_name -> qgraph.wire.v1.PendingAttempt
+	18, // 15: qgraph.wire.v1.NodeStatus.counters:type_name -> qgraph.wire.v1.NodeStatus.CountersEntry
+	19, // 16: qgraph.wire.v1.NodeStatus.gauges:type_name -> qgraph.wire.v1.NodeStatus.GaugesEntry
+	14, // 17: qgraph.wire.v1.NodeStatus.principal_loads:type_name -> qgraph.wire.v1.PrincipalLoad
+	23, // 18: qgraph.wire.v1.NodeStatus.consumers:type_name -> qgraph.wire.v1.Consumer
+	20, // 19: qgraph.wire.v1.NodeStatus.index_warnings:type_name -> qgraph.wire.v1.NodeStatus.IndexWarningsEntry
+	24, // 20: qgraph.wire.v1.NodeStatus.standby_progress:type_name -> qgraph.wire.v1.StandbyProgress
+	13, // 21: qgraph.wire.v1.NodeStatus.conflicts:type_name -> qgraph.wire.v1.KeyConflict
+	12, // 22: qgraph.wire.v1.NodeStatus.contacts:type_name -> qgraph.wire.v1.Contacts
+	9,  // 23: qgraph.wire.v1.ReplicaStatus.configuration:type_name -> qgraph.wire.v1.Configuration
+	10, // 24: qgraph.wire.v1.ReplicaStatus.last_ballot:type_name -> qgraph.wire.v1.Ballot
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_layout_proto_init() }
@@ -1957,7 +1889,7 @@ func file_qgraph_wire_v1_layout_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qgraph_wire_v1_layout_proto_rawDesc), len(file_qgraph_wire_v1_layout_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -43,7 +43,7 @@ func (m *Metadata) SetChangeRetention(retention *ChangeRetention) {
 func (r *ChangeRetention) EncodeEntity(metadataVersion uint64) []byte {
 	return Encode(&ChangeRetention{
 		MaxAgeMs: r.MaxAgeMs, MaxBytes: r.MaxBytes, Id: metadataVersion,
-		PreviousPrefixes: r.PreviousPrefixes, ExcludedPrefixes: r.ExcludedPrefixes, EndedExclusions: r.EndedExclusions,
+		PreviousPrefixes: r.PreviousPrefixes, ExcludedPrefixes: r.ExcludedPrefixes,
 	})
 }
 
@@ -98,38 +98,47 @@ func (r *ChangeRetention) ExcludesCommit(commit *Commit) (isExcluded bool) {
 		isExcluded = HasAnyPrefix(key, r.ExcludedPrefixes)
 		return !isExcluded
 	}
-	return len(r.ExcludedPrefixes) > 0 && !slices.ContainsFunc(commit.Parts, func(part *Part) bool {
-		return slices.ContainsFunc(part.Writes, func(write *Write) bool { return isRetained(write.Key) }) ||
-			slices.ContainsFunc(part.Adds, func(add *Add) bool { return isRetained(add.Key) })
-	}) && isExcluded
+	return len(r.ExcludedPrefixes) > 0 && !changesAnyKey(commit, isRetained) && isExcluded
 }
 
-// exclusionEndDelay is the time that servers get to learn of the end of an exclusion.
-const exclusionEndDelay = 10 * time.Second
-
-// RecordEndedExclusions sets r.EndedExclusions for the replacement of previous, which may be nil, by r at the wall time now.
-func (r *ChangeRetention) RecordEndedExclusions(previous *ChangeRetention, now time.Time) {
-	ended := slices.Clone(previous.GetEndedExclusions())
-	for _, prefix := range previous.GetExcludedPrefixes() {
-		if !HasAnyPrefix(prefix, r.ExcludedPrefixes) {
-			ended = append(ended, &EndedExclusion{Prefix: prefix, WallTimeUs: now.Add(exclusionEndDelay).UnixMicro()})
+// EncodeExcludedOrigin returns the origin of a commit that r excludes. It names the excluded prefixes that commit changes.
+func (r *ChangeRetention) EncodeExcludedOrigin(commit *Commit, wallTimeUs int64) []byte {
+	origin := &ChangeOrigin{ExcludingRetentionId: r.Id}
+	for _, prefix := range r.ExcludedPrefixes {
+		if changesAnyKey(commit, func(key string) bool { return strings.HasPrefix(key, prefix) }) {
+			origin.Omissions = append(origin.Omissions, &Omission{Prefix: prefix, WallTimeUs: wallTimeUs})
 		}
 	}
-	for len(ended) > MaxFeedPrefixes { // the empty prefix covers the two oldest
-		ended[1] = &EndedExclusion{WallTimeUs: max(ended[0].WallTimeUs, ended[1].WallTimeUs)}
-		ended = ended[1:]
-	}
-	r.EndedExclusions = ended
+	return Encode(origin)
 }
 
-// FindExclusionEnd returns the wall time before which an ended exclusion may have omitted a change of key, or 0. r may be nil.
-func (r *ChangeRetention) FindExclusionEnd(key string) (wallTimeUs int64) {
-	for _, ended := range r.GetEndedExclusions() {
-		if strings.HasPrefix(key, ended.Prefix) {
-			wallTimeUs = max(wallTimeUs, ended.WallTimeUs)
+func changesAnyKey(commit *Commit, matches func(key string) bool) bool {
+	return slices.ContainsFunc(commit.Parts, func(part *Part) bool {
+		return slices.ContainsFunc(part.Writes, func(write *Write) bool { return matches(write.Key) }) ||
+			slices.ContainsFunc(part.Adds, func(add *Add) bool { return matches(add.Key) })
+	})
+}
+
+const maxOmissionCount = 2 * MaxFeedPrefixes
+
+// MergeOmissions returns one element for each prefix of omissions and added, and shares no memory with added. It may modify the
+// slice omissions, but no Omission. Beyond maxOmissionCount prefixes, the empty prefix replaces the first two.
+func MergeOmissions(omissions []*Omission, added ...*Omission) []*Omission {
+	for _, next := range added {
+		if index := slices.IndexFunc(omissions, func(other *Omission) bool { return other.Prefix == next.Prefix }); index >= 0 {
+			omissions[index] = combineOmissions(omissions[index].Prefix, omissions[index], next)
+			continue
+		}
+		omissions = append(omissions, &Omission{Prefix: strings.Clone(next.Prefix), WallTimeUs: next.WallTimeUs, CommitTime: next.CommitTime})
+		if len(omissions) > maxOmissionCount {
+			omissions = MergeOmissions(omissions[2:], combineOmissions("", omissions[0], omissions[1]))
 		}
 	}
-	return wallTimeUs
+	return omissions
+}
+
+func combineOmissions(prefix string, a, b *Omission) *Omission {
+	return &Omission{Prefix: prefix, WallTimeUs: max(a.WallTimeUs, b.WallTimeUs), CommitTime: max(a.CommitTime, b.CommitTime)}
 }
 
 // PeekExcludingRetention returns ChangeOrigin.ExcludingRetentionId of an encoded origin.

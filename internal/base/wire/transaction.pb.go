@@ -1535,10 +1535,11 @@ type ChangeOrigin struct {
 	Members     []*BatchMember         `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
 	IsIndexOnly bool                   `protobuf:"varint,4,opt,name=is_index_only,json=isIndexOnly,proto3" json:"is_index_only,omitempty"` // from cluster version 3, alone: the part writes only index entries, and so is no change
 	// From cluster version 3: the feedcursor.HashKey of the keys that the other parts change, each in 4 big-endian bytes.
-	OtherKeyHashes       []byte `protobuf:"bytes,5,opt,name=other_key_hashes,json=otherKeyHashes,proto3" json:"other_key_hashes,omitempty"`
-	ListsOtherKeys       bool   `protobuf:"varint,6,opt,name=lists_other_keys,json=listsOtherKeys,proto3" json:"lists_other_keys,omitempty"`
-	Annotation           string `protobuf:"bytes,7,opt,name=annotation,proto3" json:"annotation,omitempty"`                                                    // see Commit
-	ExcludingRetentionId uint64 `protobuf:"varint,8,opt,name=excluding_retention_id,json=excludingRetentionId,proto3" json:"excluding_retention_id,omitempty"` // from cluster version 3, alone: that retention excludes the attempt, so it is no change
+	OtherKeyHashes       []byte      `protobuf:"bytes,5,opt,name=other_key_hashes,json=otherKeyHashes,proto3" json:"other_key_hashes,omitempty"`
+	ListsOtherKeys       bool        `protobuf:"varint,6,opt,name=lists_other_keys,json=listsOtherKeys,proto3" json:"lists_other_keys,omitempty"`
+	Annotation           string      `protobuf:"bytes,7,opt,name=annotation,proto3" json:"annotation,omitempty"`                                                    // see Commit
+	ExcludingRetentionId uint64      `protobuf:"varint,8,opt,name=excluding_retention_id,json=excludingRetentionId,proto3" json:"excluding_retention_id,omitempty"` // from cluster version 3, with only omissions: that retention excludes the attempt, so it is no change
+	Omissions            []*Omission `protobuf:"bytes,9,rep,name=omissions,proto3" json:"omissions,omitempty"`                                                      // only with excluding_retention_id, and without commit_time
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1629,6 +1630,74 @@ func (x *ChangeOrigin) GetExcludingRetentionId() uint64 {
 	return 0
 }
 
+func (x *ChangeOrigin) GetOmissions() []*Omission {
+	if x != nil {
+		return x.Omissions
+	}
+	return nil
+}
+
+// Omission has the highest times of the commits that were excluded, and changed a key with prefix.
+type Omission struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Prefix        string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	WallTimeUs    int64                  `protobuf:"varint,2,opt,name=wall_time_us,json=wallTimeUs,proto3" json:"wall_time_us,omitempty"` // see ChangeOrigin
+	CommitTime    uint64                 `protobuf:"varint,3,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Omission) Reset() {
+	*x = Omission{}
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Omission) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Omission) ProtoMessage() {}
+
+func (x *Omission) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Omission.ProtoReflect.Descriptor instead.
+func (*Omission) Descriptor() ([]byte, []int) {
+	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Omission) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *Omission) GetWallTimeUs() int64 {
+	if x != nil {
+		return x.WallTimeUs
+	}
+	return 0
+}
+
+func (x *Omission) GetCommitTime() uint64 {
+	if x != nil {
+		return x.CommitTime
+	}
+	return 0
+}
+
 // BatchMember is what one of the transactions of an attempt changes.
 type BatchMember struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1643,7 +1712,7 @@ type BatchMember struct {
 
 func (x *BatchMember) Reset() {
 	*x = BatchMember{}
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[19]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1724,7 @@ func (x *BatchMember) String() string {
 func (*BatchMember) ProtoMessage() {}
 
 func (x *BatchMember) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[19]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1737,7 @@ func (x *BatchMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchMember.ProtoReflect.Descriptor instead.
 func (*BatchMember) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{19}
+	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BatchMember) GetPrincipal() string {
@@ -1733,7 +1802,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[20]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1814,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[20]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1827,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{20}
+	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Commit) GetAttemptTime() uint64 {
@@ -1956,7 +2025,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[21]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1968,7 +2037,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[21]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1981,7 +2050,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{21}
+	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Failure) GetCode() Code {
@@ -2128,7 +2197,7 @@ type Endpoint struct {
 
 func (x *Endpoint) Reset() {
 	*x = Endpoint{}
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[22]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2209,7 @@ func (x *Endpoint) String() string {
 func (*Endpoint) ProtoMessage() {}
 
 func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[22]
+	mi := &file_qgraph_wire_v1_transaction_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2222,7 @@ func (x *Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
 func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{22}
+	return file_qgraph_wire_v1_transaction_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Endpoint) GetAddress() string {
@@ -2297,7 +2366,7 @@ const file_qgraph_wire_v1_transaction_proto_rawDesc = "" +
 	"\x05calls\x18\x0e \x03(\v2\x1a.qgraph.wire.v1.CallRecordR\x05calls\x12*\n" +
 	"\x0emeasured_bytes\x18\x06 \x01(\x04H\x00R\rmeasuredBytes\x88\x01\x01\x12\x16\n" +
 	"\x06origin\x18\r \x01(\fR\x06originB\x11\n" +
-	"\x0f_measured_bytes\"\xd3\x02\n" +
+	"\x0f_measured_bytes\"\x8b\x03\n" +
 	"\fChangeOrigin\x12 \n" +
 	"\fwall_time_us\x18\x01 \x01(\x03R\n" +
 	"wallTimeUs\x12\x1c\n" +
@@ -2309,7 +2378,14 @@ const file_qgraph_wire_v1_transaction_proto_rawDesc = "" +
 	"\n" +
 	"annotation\x18\a \x01(\tR\n" +
 	"annotation\x124\n" +
-	"\x16excluding_retention_id\x18\b \x01(\x04R\x14excludingRetentionId\"\xa3\x01\n" +
+	"\x16excluding_retention_id\x18\b \x01(\x04R\x14excludingRetentionId\x126\n" +
+	"\tomissions\x18\t \x03(\v2\x18.qgraph.wire.v1.OmissionR\tomissions\"e\n" +
+	"\bOmission\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12 \n" +
+	"\fwall_time_us\x18\x02 \x01(\x03R\n" +
+	"wallTimeUs\x12\x1f\n" +
+	"\vcommit_time\x18\x03 \x01(\x04R\n" +
+	"commitTime\"\xa3\x01\n" +
 	"\vBatchMember\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12-\n" +
 	"\x06writes\x18\x02 \x03(\v2\x15.qgraph.wire.v1.WriteR\x06writes\x12'\n" +
@@ -2410,7 +2486,7 @@ func file_qgraph_wire_v1_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_qgraph_wire_v1_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_qgraph_wire_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_qgraph_wire_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_qgraph_wire_v1_transaction_proto_goTypes = []any{
 	(Code)(0),               // 0: qgraph.wire.v1.Code
 	(*Content)(nil),         // 1: qgraph.wire.v1.Content
@@ -2432,19 +2508,20 @@ var file_qgraph_wire_v1_transaction_proto_goTypes = []any{
 	(*Add)(nil),             // 17: qgraph.wire.v1.Add
 	(*Part)(nil),            // 18: qgraph.wire.v1.Part
 	(*ChangeOrigin)(nil),    // 19: qgraph.wire.v1.ChangeOrigin
-	(*BatchMember)(nil),     // 20: qgraph.wire.v1.BatchMember
-	(*Commit)(nil),          // 21: qgraph.wire.v1.Commit
-	(*Failure)(nil),         // 22: qgraph.wire.v1.Failure
-	(*Endpoint)(nil),        // 23: qgraph.wire.v1.Endpoint
-	(*WriteIndexing)(nil),   // 24: qgraph.wire.v1.WriteIndexing
-	(*CallRecord)(nil),      // 25: qgraph.wire.v1.CallRecord
-	(*CatalogMismatch)(nil), // 26: qgraph.wire.v1.CatalogMismatch
-	(*UniqueViolation)(nil), // 27: qgraph.wire.v1.UniqueViolation
+	(*Omission)(nil),        // 20: qgraph.wire.v1.Omission
+	(*BatchMember)(nil),     // 21: qgraph.wire.v1.BatchMember
+	(*Commit)(nil),          // 22: qgraph.wire.v1.Commit
+	(*Failure)(nil),         // 23: qgraph.wire.v1.Failure
+	(*Endpoint)(nil),        // 24: qgraph.wire.v1.Endpoint
+	(*WriteIndexing)(nil),   // 25: qgraph.wire.v1.WriteIndexing
+	(*CallRecord)(nil),      // 26: qgraph.wire.v1.CallRecord
+	(*CatalogMismatch)(nil), // 27: qgraph.wire.v1.CatalogMismatch
+	(*UniqueViolation)(nil), // 28: qgraph.wire.v1.UniqueViolation
 }
 var file_qgraph_wire_v1_transaction_proto_depIdxs = []int32{
 	2,  // 0: qgraph.wire.v1.Content.refs:type_name -> qgraph.wire.v1.Ref
 	16, // 1: qgraph.wire.v1.Write.ref_edits:type_name -> qgraph.wire.v1.RefEdit
-	24, // 2: qgraph.wire.v1.Write.indexing:type_name -> qgraph.wire.v1.WriteIndexing
+	25, // 2: qgraph.wire.v1.Write.indexing:type_name -> qgraph.wire.v1.WriteIndexing
 	10, // 3: qgraph.wire.v1.Write.relocation:type_name -> qgraph.wire.v1.Relocation
 	9,  // 4: qgraph.wire.v1.Write.previous:type_name -> qgraph.wire.v1.PreviousBody
 	11, // 5: qgraph.wire.v1.Relocation.counters:type_name -> qgraph.wire.v1.Counter
@@ -2456,24 +2533,25 @@ var file_qgraph_wire_v1_transaction_proto_depIdxs = []int32{
 	8,  // 11: qgraph.wire.v1.Part.writes:type_name -> qgraph.wire.v1.Write
 	17, // 12: qgraph.wire.v1.Part.adds:type_name -> qgraph.wire.v1.Add
 	5,  // 13: qgraph.wire.v1.Part.ranges:type_name -> qgraph.wire.v1.RangeRead
-	25, // 14: qgraph.wire.v1.Part.calls:type_name -> qgraph.wire.v1.CallRecord
-	20, // 15: qgraph.wire.v1.ChangeOrigin.members:type_name -> qgraph.wire.v1.BatchMember
-	8,  // 16: qgraph.wire.v1.BatchMember.writes:type_name -> qgraph.wire.v1.Write
-	17, // 17: qgraph.wire.v1.BatchMember.adds:type_name -> qgraph.wire.v1.Add
-	18, // 18: qgraph.wire.v1.Commit.parts:type_name -> qgraph.wire.v1.Part
-	13, // 19: qgraph.wire.v1.Commit.group_changes:type_name -> qgraph.wire.v1.GroupChange
-	20, // 20: qgraph.wire.v1.Commit.members:type_name -> qgraph.wire.v1.BatchMember
-	0,  // 21: qgraph.wire.v1.Failure.code:type_name -> qgraph.wire.v1.Code
-	3,  // 22: qgraph.wire.v1.Failure.items:type_name -> qgraph.wire.v1.Item
-	15, // 23: qgraph.wire.v1.Failure.redirects:type_name -> qgraph.wire.v1.Redirect
-	26, // 24: qgraph.wire.v1.Failure.catalog_mismatch:type_name -> qgraph.wire.v1.CatalogMismatch
-	27, // 25: qgraph.wire.v1.Failure.unique_violation:type_name -> qgraph.wire.v1.UniqueViolation
-	23, // 26: qgraph.wire.v1.Failure.unreachable_replicas:type_name -> qgraph.wire.v1.Endpoint
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	26, // 14: qgraph.wire.v1.Part.calls:type_name -> qgraph.wire.v1.CallRecord
+	21, // 15: qgraph.wire.v1.ChangeOrigin.members:type_name -> qgraph.wire.v1.BatchMember
+	20, // 16: qgraph.wire.v1.ChangeOrigin.omissions:type_name -> qgraph.wire.v1.Omission
+	8,  // 17: qgraph.wire.v1.BatchMember.writes:type_name -> qgraph.wire.v1.Write
+	17, // 18: qgraph.wire.v1.BatchMember.adds:type_name -> qgraph.wire.v1.Add
+	18, // 19: qgraph.wire.v1.Commit.parts:type_name -> qgraph.wire.v1.Part
+	13, // 20: qgraph.wire.v1.Commit.group_changes:type_name -> qgraph.wire.v1.GroupChange
+	21, // 21: qgraph.wire.v1.Commit.members:type_name -> qgraph.wire.v1.BatchMember
+	0,  // 22: qgraph.wire.v1.Failure.code:type_name -> qgraph.wire.v1.Code
+	3,  // 23: qgraph.wire.v1.Failure.items:type_name -> qgraph.wire.v1.Item
+	15, // 24: qgraph.wire.v1.Failure.redirects:type_name -> qgraph.wire.v1.Redirect
+	27, // 25: qgraph.wire.v1.Failure.catalog_mismatch:type_name -> qgraph.wire.v1.CatalogMismatch
+	28, // 26: qgraph.wire.v1.Failure.unique_violation:type_name -> qgraph.wire.v1.UniqueViolation
+	24, // 27: qgraph.wire.v1.Failure.unreachable_replicas:type_name -> qgraph.wire.v1.Endpoint
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_transaction_proto_init() }
@@ -2486,15 +2564,15 @@ func file_qgraph_wire_v1_transaction_proto_init() {
 	file_qgraph_wire_v1_transaction_proto_msgTypes[9].OneofWrappers = []any{}
 	file_qgraph_wire_v1_transaction_proto_msgTypes[16].OneofWrappers = []any{}
 	file_qgraph_wire_v1_transaction_proto_msgTypes[17].OneofWrappers = []any{}
-	file_qgraph_wire_v1_transaction_proto_msgTypes[20].OneofWrappers = []any{}
 	file_qgraph_wire_v1_transaction_proto_msgTypes[21].OneofWrappers = []any{}
+	file_qgraph_wire_v1_transaction_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qgraph_wire_v1_transaction_proto_rawDesc), len(file_qgraph_wire_v1_transaction_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

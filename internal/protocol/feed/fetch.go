@@ -46,6 +46,7 @@ type fetcher struct {
 	filter       *wire.ChangeFilter // nil passes everything
 	isComplete   bool               // see wire.ReadFeedRequest
 	chunks       []*chunk           // the oldest first
+	omissions    []*wire.Omission   // for a filter of one key; they cover every chunk
 	cachedBytes  int
 	fetches      []*fetch
 	startedCount uint64 // of all fetches so far
@@ -164,6 +165,7 @@ func (f *fetcher) addResponse(started *fetch, leader uint32, response *wire.Resp
 			rate.byteCount += len(shard.Changes)
 		}
 		started.changes, started.rates = append(started.changes, received.Shards...), append(started.rates, rate)
+		f.omissions = wire.MergeOmissions(f.omissions, received.Omissions...)
 		started.highestTime = max(started.highestTime, received.HighestTime)
 		started.unretainedTime = max(started.unretainedTime, received.UnretainedTime)
 		if received.Through < started.through {

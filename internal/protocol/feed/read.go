@@ -29,7 +29,9 @@ type read struct {
 	through feedcursor.Cursor
 	// requiredSinceUs, unless it is 0, is a wall time since which all changes must be retained.
 	requiredSinceUs int64
-	limit           int // 0: none
+	// acceptsOmissions lets a read of one key pass excluded commits.
+	acceptsOmissions bool
+	limit            int // 0: none
 	// wait is how long to stay at the end for a first transaction.
 	wait time.Duration
 	// isPolling makes the read return once it has transactions (but see maxFillTime), and share the periodic fetches at the end.
@@ -78,6 +80,10 @@ func (r *read) advance() {
 	f := r.fetcher
 	if f.Process.ChangeRetention == nil {
 		f.refuseWithoutRetention(func(failure *wire.Failure) { r.done(r, failure) })
+		return
+	}
+	if failure := r.checkOmissions(); failure != nil {
+		r.done(r, failure)
 		return
 	}
 	isFull := r.keyword == "" && len(r.prefixes) > 0 && r.selectCached()

@@ -1,6 +1,9 @@
 package feed
 
 import (
+	"strings"
+	"time"
+
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
@@ -56,8 +59,26 @@ func checkExclusions(retention *wire.ChangeRetention, request *wire.ReadFeedRequ
 			"a continuous backup or a standby needs every change, but the prefixes %q are not retained; run `qgraph changes enable` without --exclude-prefix", excluded)
 	case request.Key != "" && wire.HasAnyPrefix(request.Key, excluded):
 		return wire.NewFailure(wire.Code_CODE_INVALID, "the changes of key %q are not retained, because the prefixes %q are excluded", request.Key, excluded)
-	case request.Key != "" && request.After == "" && request.SinceUs != 0 && request.SinceUs < retention.FindExclusionEnd(request.Key):
-		return newRetainedSinceFailure(retention.FindExclusionEnd(request.Key))
 	}
 	return nil
+}
+
+// checkOmissions fails if an excluded commit after position may have changed the read's key. It relies on the shards' logs,
+// so it holds whichever retention each server knows of.
+func (r *read) checkOmissions() *wire.Failure {
+	if r.key == "" || r.acceptsOmissions {
+		return nil
+	}
+	var lastUs int64
+	for _, omission := range r.fetcher.omissions {
+		if strings.HasPrefix(r.key, omission.Prefix) && omission.CommitTime > r.position.GetCompleteTime() && omission.WallTimeUs >= r.fetcher.filter.GetSinceUs() {
+			lastUs = max(lastUs, omission.WallTimeUs)
+		}
+	}
+	if lastUs == 0 {
+		return nil
+	}
+	return wire.NewFailure(wire.Code_CODE_CURSOR_EXPIRED,
+		"changes of key %q before %s may not be retained, because its prefix was excluded; name a later time, or select the key as a prefix to get those that are",
+		r.key, time.UnixMicro(lastUs).Add(time.Second).UTC().Format(time.RFC3339))
 }

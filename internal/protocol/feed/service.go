@@ -264,6 +264,7 @@ func (s *Service) serveRead(request *wire.FeedRequest, isAbandoned func() bool, 
 		return
 	}
 	after := request.Read.After
+	r.acceptsOmissions = after == feedcursor.Earliest
 	if after == feedcursor.Latest && request.GetWait() == 0 {
 		r.prefixes = nil // the caller only asks for that cursor
 	} else if after == "" && request.Read.SinceUs != 0 {

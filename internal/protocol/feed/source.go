@@ -109,6 +109,9 @@ func (s *source) answerRequest(request sourceRequest, proposed committime.Time, 
 		if !request.MayOmitSystemKeys {
 			summary.UnretainedTime = max(summary.UnretainedTime, s.Log.GetShard(shard).GetExcludedTime())
 		}
+		if request.Filter.HasOneKey() {
+			summary.Omissions = wire.MergeOmissions(summary.Omissions, s.Log.GetShard(shard).GetOmissions()...)
+		}
 	}
 	if summary.UnretainedTime > request.After || summary.Through <= request.After {
 		reply(nil)

@@ -29,7 +29,7 @@ func (h *Frontend) serveFeed(s *session, request *wire.Request) {
 // A replica of cluster version 2 would count a part with only index entries as a change, so such a part is marked from version 3.
 func (cs *commitService) attachOrigin(s *session, commit *wire.Commit) {
 	if retention := cs.process.ChangeRetention; retention.ExcludesCommit(commit) {
-		excluded := wire.Encode(&wire.ChangeOrigin{ExcludingRetentionId: retention.Id})
+		excluded := retention.EncodeExcludedOrigin(commit, cs.process.GetWallTime())
 		for _, part := range commit.Parts {
 			part.Origin = excluded
 		}

@@ -20,7 +20,7 @@ func (s *Shard) logChange(v *wire.Vote, commitTime committime.Time, version uint
 	case len(part.Origin) == 0:
 		s.changes.SkipCommit(commitTime)
 	case wire.PeekExcludingRetention(part.Origin) != 0:
-		s.changes.ExcludeCommit(commitTime)
+		s.changes.ExcludeCommit(commitTime, part.Origin)
 	case bytes.Equal(part.Origin, wire.IndexOnlyOrigin), len(part.Writes) == 1 && part.Writes[0].Key == keyspace.ConsumerTableKey:
 	case len(part.Writes)+len(part.Adds) > 0:
 		s.changes.Append(&wire.LoggedChange{

@@ -16,10 +16,11 @@ type Shard struct {
 	log    *Log
 	number uint32
 
-	// The replica's chosen log determines these four.
+	// The replica's chosen log determines the next five fields.
 	position        position
 	unretainedTime  committime.Time
 	excludedTime    committime.Time
+	omissions       []*wire.Omission
 	applicationTime committime.Time // at least that of each change with a key outside keyspace.SystemPrefix
 	isRetired       bool            // the server has deleted its replica
 
@@ -33,7 +34,7 @@ type Shard struct {
 
 // CaptureState adds the replicated state of s to state.
 func (s *Shard) CaptureState(state *wire.ShardState) {
-	state.ExcludedTime = s.excludedTime
+	state.ExcludedTime, state.Omissions = s.excludedTime, slices.Clone(s.omissions)
 	if state.UnretainedTime = s.unretainedTime; s.position.count > 0 {
 		state.ChangePosition, state.ApplicationTime = s.position.encode(), new(s.applicationTime)
 	}
@@ -43,6 +44,7 @@ func (s *Shard) CaptureState(state *wire.ShardState) {
 func (s *Shard) RestoreState(state *wire.ShardState) {
 	s.position, s.unretainedTime = decodePosition(state.GetChangePosition()), state.GetUnretainedTime()
 	s.isRetired, s.applicationTime, s.excludedTime = state == nil, s.position.highestTime, state.GetExcludedTime()
+	s.omissions = wire.MergeOmissions(nil, state.GetOmissions()...)
 	if state != nil && state.ApplicationTime != nil {
 		s.applicationTime = *state.ApplicationTime
 	}
@@ -55,11 +57,19 @@ func (s *Shard) SkipCommit(commitTime committime.Time) {
 }
 
 // ExcludeCommit records that the replica has applied a commit that the retention excludes.
-func (s *Shard) ExcludeCommit(commitTime committime.Time) {
-	s.excludedTime = max(s.excludedTime, commitTime)
+func (s *Shard) ExcludeCommit(commitTime committime.Time, encodedOrigin []byte) {
+	var origin wire.ChangeOrigin
+	wire.MustDecode(encodedOrigin, &origin)
+	for _, omission := range origin.Omissions {
+		omission.CommitTime = commitTime
+	}
+	s.excludedTime, s.omissions = max(s.excludedTime, commitTime), wire.MergeOmissions(s.omissions, origin.Omissions...)
 }
 
-// GetExcludedTime returns the time of the last such commit. A backup cannot continue from before it.
+// GetOmissions returns the times of the last such commits, by prefix. The slice is valid until the next one.
+func (s *Shard) GetOmissions() []*wire.Omission { return s.omissions }
+
+// GetExcludedTime returns the time of the last excluded commit. A backup cannot continue from before it.
 func (s *Shard) GetExcludedTime() committime.Time { return s.excludedTime }
 
 // Append adds the next change that the replica has applied. It does not keep change.

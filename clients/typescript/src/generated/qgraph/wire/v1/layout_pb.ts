@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file qgraph/wire/v1/layout.proto.
  */
 export const file_qgraph_wire_v1_layout: GenFile = /*@__PURE__*/
-  fileDesc("ChtxZ3JhcGgvd2lyZS92MS9sYXlvdXQucHJvdG8SDnFncmFwaC53aXJlLnYxIsEFCgZMYXlvdXQSEgoKY2x1c3Rlcl9pZBgBIAEoBhIPCgd2ZXJzaW9uGAIgASgEEigKB3Jlc3RvcmUYKCABKAsyFy5xZ3JhcGgud2lyZS52MS5SZXN0b3JlEhwKFGFuY2VzdG9yX2NsdXN0ZXJfaWRzGCkgAygGEjIKDGNsdXN0ZXJfcm9sZRi2AiABKAsyGy5xZ3JhcGgud2lyZS52MS5DbHVzdGVyUm9sZRItCgVmZW5jZRi3AiABKAsyHS5xZ3JhcGgud2lyZS52MS5SZW1vdGVDbHVzdGVyEhgKD3ByZWZlcnJlZF96b25lcxjAAiADKAkSFwoPZmF1bHRfdG9sZXJhbmNlGAMgASgNEisKB3NlcnZlcnMYBCADKAsyGi5xZ3JhcGgud2lyZS52MS5TZXJ2ZXJJbmZvEioKBnNoYXJkcxgFIAMoCzIaLnFncmFwaC53aXJlLnYxLlJlcGxpY2FTZXQSEQoJZm9yZ290dGVuGAYgAygNEhYKDmxhc3Rfc2VydmVyX2lkGAcgASgNEhMKC3JlYmFsYW5jaW5nGAggASgIEh4KFmZpbmlzaGVkX2lucHV0c19kaWdlc3QYeCABKAYSIgoEcGxhbhhGIAEoCzIULnFncmFwaC53aXJlLnYxLlBsYW4SJwoHb3V0YWdlcxhHIAMoCzIWLnFncmFwaC53aXJlLnYxLk91dGFnZRITCgtuZXdfc2VydmVycxhIIAMoDRIXCg9jbHVzdGVyX3ZlcnNpb24YCSABKA0SJAoFcm9sZXMYtAEgAygLMhQucWdyYXBoLndpcmUudjEuUm9sZRIeChVvcGVyYXRvcl9jaGFuZ2VfY291bnQYtQEgASgEEjoKEGNoYW5nZV9yZXRlbnRpb24YqgEgASgLMh8ucWdyYXBoLndpcmUudjEuQ2hhbmdlUmV0ZW50aW9uIn8KBFJvbGUSDAoEbmFtZRgBIAEoCRIOCgZncm91cHMYAiADKAkSDAoEcmVhZBgDIAMoCRINCgV3cml0ZRgEIAMoCRIMCgRjYWxsGAUgAygJEg8KB21vbml0b3IYBiABKAgSDQoFYWRtaW4YByABKAgSDgoGcmFuZ2VzGAggAygJIswBCg9DaGFuZ2VSZXRlbnRpb24SEgoKbWF4X2FnZV9tcxgBIAEoBBIRCgltYXhfYnl0ZXMYAiABKAQSCgoCaWQYAyABKAQSFgoOa2VlcHNfZXhpc3RpbmcYBCABKAgSGQoRcHJldmlvdXNfcHJlZml4ZXMYBSADKAkSGQoRZXhjbHVkZWRfcHJlZml4ZXMYBiADKAkSOAoQZW5kZWRfZXhjbHVzaW9ucxgHIAMoCzIeLnFncmFwaC53aXJlLnYxLkVuZGVkRXhjbHVzaW9uIjYKDkVuZGVkRXhjbHVzaW9uEg4KBnByZWZpeBgBIAEoCRIUCgx3YWxsX3RpbWVfdXMYAiABKAMiewoKU2VydmVySW5mbxIKCgJpZBgBIAEoDRIMCgRuYW1lGAIgASgJEg8KB2FkZHJlc3MYAyABKAkSDAoEem9uZRgEIAEoCRIQCghkcmFpbmluZxgFIAEoCBIUCgxodHRwX2FkZHJlc3MYBiABKAkSDAoEbG9zdBgHIAEoCCJACgdSZXN0b3JlEgoKAmlkGAEgASgGEhMKC2lzX2ZpbmlzaGVkGAIgASgIEhQKC2lzX3Byb21vdGVkGKwCIAEoCCIdCgpSZXBsaWNhU2V0Eg8KB3NlcnZlcnMYASADKA0iSQoEUGxhbhIVCg1pbnB1dHNfZGlnZXN0GAEgASgGEioKBnNoYXJkcxgCIAMoCzIaLnFncmFwaC53aXJlLnYxLlJlcGxpY2FTZXQiSgoGT3V0YWdlEg4KBnNlcnZlchgBIAEoDRISCgpzdGFydF90aW1lGAIgASgEEhwKFHZvdGluZ19yZXBsaWNhX2NvdW50GAMgASgNIiwKBVZvdGVyEg4KBnNlcnZlchgBIAEoDRITCgtpbmNhcm5hdGlvbhgCIAEoBiJfCg1Db25maWd1cmF0aW9uEiUKBnZvdGVycxgBIAMoCzIVLnFncmFwaC53aXJlLnYxLlZvdGVyEicKCG91dGdvaW5nGAIgAygLMhUucWdyYXBoLndpcmUudjEuVm90ZXIiLAoGQmFsbG90Eg0KBXJvdW5kGAEgASgEEhMKC2luY2FybmF0aW9uGAIgASgGIrIJCgpOb2RlU3RhdHVzEg4KBnNlcnZlchgBIAEoDRIWCg5iaW5hcnlfdmVyc2lvbhgyIAEoDRIPCgdyZWxlYXNlGDMgASgJEhMKC2luY2FybmF0aW9uGAIgASgGEg0KBXJlYWR5GAMgASgIEhAKCGRlZ3JhZGVkGAQgASgIEhYKDmxheW91dF92ZXJzaW9uGAUgASgEEi8KCHJlcGxpY2FzGAYgAygLMh0ucWdyYXBoLndpcmUudjEuUmVwbGljYVN0YXR1cxIZChFzdXNwZWN0ZWRfc2VydmVycxgHIAMoDRJIChBsYXN0X2JhdGNoX3RpbWVzGDQgAygLMi4ucWdyYXBoLndpcmUudjEuTm9kZVN0YXR1cy5MYXN0QmF0Y2hUaW1lc0VudHJ5EhkKEWRpcmVjdG9yeV92ZXJzaW9uGDUgASgNEhcKD3JlbGF5ZWRfc2VydmVycxhGIAMoDRI4ChBwZW5kaW5nX2F0dGVtcHRzGAggAygLMh4ucWdyYXBoLndpcmUudjEuUGVuZGluZ0F0dGVtcHQSHQoVcGVuZGluZ19hdHRlbXB0X2NvdW50GAkgASgEEiMKG3BlbmRpbmdfbG9ja2VkX29iamVjdF9jb3VudBgKIAEoBBIQCghob3Rfa2V5cxgLIAMoCRI6Cghjb3VudGVycxgMIAMoCzIoLnFncmFwaC53aXJlLnYxLk5vZGVTdGF0dXMuQ291bnRlcnNFbnRyeRI2CgZnYXVnZXMYDSADKAsyJi5xZ3JhcGgud2lyZS52MS5Ob2RlU3RhdHVzLkdhdWdlc0VudHJ5EhwKFHJvdXRhYmxlX3NoYXJkX2NvdW50GA4gASgNEh0KFWNvbW1pdF9sYXRlbmN5X2NvdW50cxgoIAMoBBI2Cg9wcmluY2lwYWxfbG9hZHMYeCADKAsyHS5xZ3JhcGgud2lyZS52MS5QcmluY2lwYWxMb2FkEiwKCWNvbnN1bWVycxiqASADKAsyGC5xZ3JhcGgud2lyZS52MS5Db25zdW1lchJGCg5pbmRleF93YXJuaW5ncxirASADKAsyLS5xZ3JhcGgud2lyZS52MS5Ob2RlU3RhdHVzLkluZGV4V2FybmluZ3NFbnRyeRI6ChBzdGFuZGJ5X3Byb2dyZXNzGLYCIAEoCzIfLnFncmFwaC53aXJlLnYxLlN0YW5kYnlQcm9ncmVzcxIvCgljb25mbGljdHMYtAEgAygLMhsucWdyYXBoLndpcmUudjEuS2V5Q29uZmxpY3QSKgoIY29udGFjdHMYNiABKAsyGC5xZ3JhcGgud2lyZS52MS5Db250YWN0cxo1ChNMYXN0QmF0Y2hUaW1lc0VudHJ5EgsKA2tleRgBIAEoDRINCgV2YWx1ZRgCIAEoBDoCOAEaLwoNQ291bnRlcnNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAQ6AjgBGi0KC0dhdWdlc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoBDoCOAEaNAoSSW5kZXhXYXJuaW5nc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoCToCOAEiRAoIQ29udGFjdHMSDwoHc2VydmVycxgBIAMoDRITCgtmaXJzdF90aW1lcxgCIAMoBBISCgpsYXN0X3RpbWVzGAMgAygEInwKC0tleUNvbmZsaWN0EgsKA2tleRgBIAEoCRIOCgZyZWFzb24YAiABKAkSEgoKcGVyX3NlY29uZBgDIAEoARISCgp3YWl0X2NvdW50GAQgASgEEhMKC3dhaXRfc3VtX3VzGAUgASgEEhMKC21heF93YWl0X3VzGAYgASgEIpYBCg1QcmluY2lwYWxMb2FkEhEKCXByaW5jaXBhbBgBIAEoCRIbChNyZXF1ZXN0c19wZXJfc2Vjb25kGAIgASgBEg0KBWNvcmVzGAMgASgBEhgKEGJhY2tncm91bmRfY29yZXMYBCABKAESEgoKdG9wX2NsaWVudBgFIAEoCRIYChB0b3BfY2xpZW50X2NvcmVzGAYgASgBIs4DCg1SZXBsaWNhU3RhdHVzEg0KBXNoYXJkGAEgASgNEhEKCWlzX2xlYWRlchgCIAEoCBIQCghpc192b3RlchgDIAEoCBISCgppc19kYW1hZ2VkGBQgASgIEhYKDWxhY2tzX2NoYW5nZXMYqgEgASgIEhcKD2NvdW50c19hc19lbXB0eRgfIAEoCBIYChBsb2dfaW5jYXJuYXRpb25zGCAgAygGEg4KBmxlYWRlchgEIAEoDRI0Cg1jb25maWd1cmF0aW9uGAUgASgLMh0ucWdyYXBoLndpcmUudjEuQ29uZmlndXJhdGlvbhIcChRjb25maWd1cmF0aW9uX2Nob3NlbhgGIAEoCBISCgpsYXN0X2luZGV4GAcgASgEEisKC2xhc3RfYmFsbG90GB4gASgLMhYucWdyYXBoLndpcmUudjEuQmFsbG90EhUKDWFwcGxpZWRfaW5kZXgYCCABKAQSEwoLd2FpdGluZ19mb3IYCSADKA0SFAoMYWNjZXNzX2NvdW50GHggASgEEhAKCGxlYXJuZXJzGAogAygNEhYKDmxhZ2dpbmdfdm90ZXJzGEYgAygNEhkKEXRyYW5zZmVycmVkX2J5dGVzGAsgASgEIo8BCg5QZW5kaW5nQXR0ZW1wdBIUCgxhdHRlbXB0X3RpbWUYASABKAQSFQoNYXR0ZW1wdF9ub25jZRgCIAEoBhINCgVzaGFyZBgDIAEoDRIUCgxwYXJ0aWNpcGFudHMYBCADKA0SDgoGYWdlX21zGAUgASgEEhsKE2xvY2tlZF9vYmplY3RfY291bnQYBiABKA1CNlo0Z2l0aHViLmNvbS9kYWxtb29yLWZyZWlnaHQvcWdyYXBoL2ludGVybmFsL2Jhc2Uvd2lyZWIGcHJvdG8z", [file_qgraph_wire_v1_feed, file_qgraph_wire_v1_standby]);
+  fileDesc("ChtxZ3JhcGgvd2lyZS92MS9sYXlvdXQucHJvdG8SDnFncmFwaC53aXJlLnYxIsEFCgZMYXlvdXQSEgoKY2x1c3Rlcl9pZBgBIAEoBhIPCgd2ZXJzaW9uGAIgASgEEigKB3Jlc3RvcmUYKCABKAsyFy5xZ3JhcGgud2lyZS52MS5SZXN0b3JlEhwKFGFuY2VzdG9yX2NsdXN0ZXJfaWRzGCkgAygGEjIKDGNsdXN0ZXJfcm9sZRi2AiABKAsyGy5xZ3JhcGgud2lyZS52MS5DbHVzdGVyUm9sZRItCgVmZW5jZRi3AiABKAsyHS5xZ3JhcGgud2lyZS52MS5SZW1vdGVDbHVzdGVyEhgKD3ByZWZlcnJlZF96b25lcxjAAiADKAkSFwoPZmF1bHRfdG9sZXJhbmNlGAMgASgNEisKB3NlcnZlcnMYBCADKAsyGi5xZ3JhcGgud2lyZS52MS5TZXJ2ZXJJbmZvEioKBnNoYXJkcxgFIAMoCzIaLnFncmFwaC53aXJlLnYxLlJlcGxpY2FTZXQSEQoJZm9yZ290dGVuGAYgAygNEhYKDmxhc3Rfc2VydmVyX2lkGAcgASgNEhMKC3JlYmFsYW5jaW5nGAggASgIEh4KFmZpbmlzaGVkX2lucHV0c19kaWdlc3QYeCABKAYSIgoEcGxhbhhGIAEoCzIULnFncmFwaC53aXJlLnYxLlBsYW4SJwoHb3V0YWdlcxhHIAMoCzIWLnFncmFwaC53aXJlLnYxLk91dGFnZRITCgtuZXdfc2VydmVycxhIIAMoDRIXCg9jbHVzdGVyX3ZlcnNpb24YCSABKA0SJAoFcm9sZXMYtAEgAygLMhQucWdyYXBoLndpcmUudjEuUm9sZRIeChVvcGVyYXRvcl9jaGFuZ2VfY291bnQYtQEgASgEEjoKEGNoYW5nZV9yZXRlbnRpb24YqgEgASgLMh8ucWdyYXBoLndpcmUudjEuQ2hhbmdlUmV0ZW50aW9uIn8KBFJvbGUSDAoEbmFtZRgBIAEoCRIOCgZncm91cHMYAiADKAkSDAoEcmVhZBgDIAMoCRINCgV3cml0ZRgEIAMoCRIMCgRjYWxsGAUgAygJEg8KB21vbml0b3IYBiABKAgSDQoFYWRtaW4YByABKAgSDgoGcmFuZ2VzGAggAygJIpgBCg9DaGFuZ2VSZXRlbnRpb24SEgoKbWF4X2FnZV9tcxgBIAEoBBIRCgltYXhfYnl0ZXMYAiABKAQSCgoCaWQYAyABKAQSFgoOa2VlcHNfZXhpc3RpbmcYBCABKAgSGQoRcHJldmlvdXNfcHJlZml4ZXMYBSADKAkSGQoRZXhjbHVkZWRfcHJlZml4ZXMYBiADKAlKBAgHEAgiewoKU2VydmVySW5mbxIKCgJpZBgBIAEoDRIMCgRuYW1lGAIgASgJEg8KB2FkZHJlc3MYAyABKAkSDAoEem9uZRgEIAEoCRIQCghkcmFpbmluZxgFIAEoCBIUCgxodHRwX2FkZHJlc3MYBiABKAkSDAoEbG9zdBgHIAEoCCJACgdSZXN0b3JlEgoKAmlkGAEgASgGEhMKC2lzX2ZpbmlzaGVkGAIgASgIEhQKC2lzX3Byb21vdGVkGKwCIAEoCCIdCgpSZXBsaWNhU2V0Eg8KB3NlcnZlcnMYASADKA0iSQoEUGxhbhIVCg1pbnB1dHNfZGlnZXN0GAEgASgGEioKBnNoYXJkcxgCIAMoCzIaLnFncmFwaC53aXJlLnYxLlJlcGxpY2FTZXQiSgoGT3V0YWdlEg4KBnNlcnZlchgBIAEoDRISCgpzdGFydF90aW1lGAIgASgEEhwKFHZvdGluZ19yZXBsaWNhX2NvdW50GAMgASgNIiwKBVZvdGVyEg4KBnNlcnZlchgBIAEoDRITCgtpbmNhcm5hdGlvbhgCIAEoBiJfCg1Db25maWd1cmF0aW9uEiUKBnZvdGVycxgBIAMoCzIVLnFncmFwaC53aXJlLnYxLlZvdGVyEicKCG91dGdvaW5nGAIgAygLMhUucWdyYXBoLndpcmUudjEuVm90ZXIiLAoGQmFsbG90Eg0KBXJvdW5kGAEgASgEEhMKC2luY2FybmF0aW9uGAIgASgGIrIJCgpOb2RlU3RhdHVzEg4KBnNlcnZlchgBIAEoDRIWCg5iaW5hcnlfdmVyc2lvbhgyIAEoDRIPCgdyZWxlYXNlGDMgASgJEhMKC2luY2FybmF0aW9uGAIgASgGEg0KBXJlYWR5GAMgASgIEhAKCGRlZ3JhZGVkGAQgASgIEhYKDmxheW91dF92ZXJzaW9uGAUgASgEEi8KCHJlcGxpY2FzGAYgAygLMh0ucWdyYXBoLndpcmUudjEuUmVwbGljYVN0YXR1cxIZChFzdXNwZWN0ZWRfc2VydmVycxgHIAMoDRJIChBsYXN0X2JhdGNoX3RpbWVzGDQgAygLMi4ucWdyYXBoLndpcmUudjEuTm9kZVN0YXR1cy5MYXN0QmF0Y2hUaW1lc0VudHJ5EhkKEWRpcmVjdG9yeV92ZXJzaW9uGDUgASgNEhcKD3JlbGF5ZWRfc2VydmVycxhGIAMoDRI4ChBwZW5kaW5nX2F0dGVtcHRzGAggAygLMh4ucWdyYXBoLndpcmUudjEuUGVuZGluZ0F0dGVtcHQSHQoVcGVuZGluZ19hdHRlbXB0X2NvdW50GAkgASgEEiMKG3BlbmRpbmdfbG9ja2VkX29iamVjdF9jb3VudBgKIAEoBBIQCghob3Rfa2V5cxgLIAMoCRI6Cghjb3VudGVycxgMIAMoCzIoLnFncmFwaC53aXJlLnYxLk5vZGVTdGF0dXMuQ291bnRlcnNFbnRyeRI2CgZnYXVnZXMYDSADKAsyJi5xZ3JhcGgud2lyZS52MS5Ob2RlU3RhdHVzLkdhdWdlc0VudHJ5EhwKFHJvdXRhYmxlX3NoYXJkX2NvdW50GA4gASgNEh0KFWNvbW1pdF9sYXRlbmN5X2NvdW50cxgoIAMoBBI2Cg9wcmluY2lwYWxfbG9hZHMYeCADKAsyHS5xZ3JhcGgud2lyZS52MS5QcmluY2lwYWxMb2FkEiwKCWNvbnN1bWVycxiqASADKAsyGC5xZ3JhcGgud2lyZS52MS5Db25zdW1lchJGCg5pbmRleF93YXJuaW5ncxirASADKAsyLS5xZ3JhcGgud2lyZS52MS5Ob2RlU3RhdHVzLkluZGV4V2FybmluZ3NFbnRyeRI6ChBzdGFuZGJ5X3Byb2dyZXNzGLYCIAEoCzIfLnFncmFwaC53aXJlLnYxLlN0YW5kYnlQcm9ncmVzcxIvCgljb25mbGljdHMYtAEgAygLMhsucWdyYXBoLndpcmUudjEuS2V5Q29uZmxpY3QSKgoIY29udGFjdHMYNiABKAsyGC5xZ3JhcGgud2lyZS52MS5Db250YWN0cxo1ChNMYXN0QmF0Y2hUaW1lc0VudHJ5EgsKA2tleRgBIAEoDRINCgV2YWx1ZRgCIAEoBDoCOAEaLwoNQ291bnRlcnNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAQ6AjgBGi0KC0dhdWdlc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoBDoCOAEaNAoSSW5kZXhXYXJuaW5nc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoCToCOAEiRAoIQ29udGFjdHMSDwoHc2VydmVycxgBIAMoDRITCgtmaXJzdF90aW1lcxgCIAMoBBISCgpsYXN0X3RpbWVzGAMgAygEInwKC0tleUNvbmZsaWN0EgsKA2tleRgBIAEoCRIOCgZyZWFzb24YAiABKAkSEgoKcGVyX3NlY29uZBgDIAEoARISCgp3YWl0X2NvdW50GAQgASgEEhMKC3dhaXRfc3VtX3VzGAUgASgEEhMKC21heF93YWl0X3VzGAYgASgEIpYBCg1QcmluY2lwYWxMb2FkEhEKCXByaW5jaXBhbBgBIAEoCRIbChNyZXF1ZXN0c19wZXJfc2Vjb25kGAIgASgBEg0KBWNvcmVzGAMgASgBEhgKEGJhY2tncm91bmRfY29yZXMYBCABKAESEgoKdG9wX2NsaWVudBgFIAEoCRIYChB0b3BfY2xpZW50X2NvcmVzGAYgASgBIs4DCg1SZXBsaWNhU3RhdHVzEg0KBXNoYXJkGAEgASgNEhEKCWlzX2xlYWRlchgCIAEoCBIQCghpc192b3RlchgDIAEoCBISCgppc19kYW1hZ2VkGBQgASgIEhYKDWxhY2tzX2NoYW5nZXMYqgEgASgIEhcKD2NvdW50c19hc19lbXB0eRgfIAEoCBIYChBsb2dfaW5jYXJuYXRpb25zGCAgAygGEg4KBmxlYWRlchgEIAEoDRI0Cg1jb25maWd1cmF0aW9uGAUgASgLMh0ucWdyYXBoLndpcmUudjEuQ29uZmlndXJhdGlvbhIcChRjb25maWd1cmF0aW9uX2Nob3NlbhgGIAEoCBISCgpsYXN0X2luZGV4GAcgASgEEisKC2xhc3RfYmFsbG90GB4gASgLMhYucWdyYXBoLndpcmUudjEuQmFsbG90EhUKDWFwcGxpZWRfaW5kZXgYCCABKAQSEwoLd2FpdGluZ19mb3IYCSADKA0SFAoMYWNjZXNzX2NvdW50GHggASgEEhAKCGxlYXJuZXJzGAogAygNEhYKDmxhZ2dpbmdfdm90ZXJzGEYgAygNEhkKEXRyYW5zZmVycmVkX2J5dGVzGAsgASgEIo8BCg5QZW5kaW5nQXR0ZW1wdBIUCgxhdHRlbXB0X3RpbWUYASABKAQSFQoNYXR0ZW1wdF9ub25jZRgCIAEoBhINCgVzaGFyZBgDIAEoDRIUCgxwYXJ0aWNpcGFudHMYBCADKA0SDgoGYWdlX21zGAUgASgEEhsKE2xvY2tlZF9vYmplY3RfY291bnQYBiABKA1CNlo0Z2l0aHViLmNvbS9kYWxtb29yLWZyZWlnaHQvcWdyYXBoL2ludGVybmFsL2Jhc2Uvd2lyZWIGcHJvdG8z", [file_qgraph_wire_v1_feed, file_qgraph_wire_v1_standby]);
 
 /**
  * Layout is the server directory and the desired placement. Servers pass it to each other; the
@@ -273,13 +273,6 @@ export type ChangeRetention = Message<"qgraph.wire.v1.ChangeRetention"> & {
    * @generated from field: repeated string excluded_prefixes = 6;
    */
   excludedPrefixes: string[];
-
-  /**
-   * in the entity; the oldest first
-   *
-   * @generated from field: repeated qgraph.wire.v1.EndedExclusion ended_exclusions = 7;
-   */
-  endedExclusions: EndedExclusion[];
 };
 
 /**
@@ -288,32 +281,6 @@ export type ChangeRetention = Message<"qgraph.wire.v1.ChangeRetention"> & {
  */
 export const ChangeRetentionSchema: GenMessage<ChangeRetention> = /*@__PURE__*/
   messageDesc(file_qgraph_wire_v1_layout, 2);
-
-/**
- * EndedExclusion is a former element of ChangeRetention.excluded_prefixes.
- *
- * @generated from message qgraph.wire.v1.EndedExclusion
- */
-export type EndedExclusion = Message<"qgraph.wire.v1.EndedExclusion"> & {
-  /**
-   * @generated from field: string prefix = 1;
-   */
-  prefix: string;
-
-  /**
-   * changes of its keys with an earlier time may be missing
-   *
-   * @generated from field: int64 wall_time_us = 2;
-   */
-  wallTimeUs: bigint;
-};
-
-/**
- * Describes the message qgraph.wire.v1.EndedExclusion.
- * Use `create(EndedExclusionSchema)` to create a new message.
- */
-export const EndedExclusionSchema: GenMessage<EndedExclusion> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_layout, 3);
 
 /**
  * @generated from message qgraph.wire.v1.ServerInfo
@@ -364,7 +331,7 @@ export type ServerInfo = Message<"qgraph.wire.v1.ServerInfo"> & {
  * Use `create(ServerInfoSchema)` to create a new message.
  */
 export const ServerInfoSchema: GenMessage<ServerInfo> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_layout, 4);
+  messageDesc(file_qgraph_wire_v1_layout, 3);
 
 /**
  * Restore is a restore of a backup. Until it is finished, servers refuse applications.
@@ -395,7 +362,7 @@ export type Restore = Message<"qgraph.wire.v1.Restore"> & {
  * Use `create(RestoreSchema)` to create a new message.
  */
 export const RestoreSchema: GenMessage<Restore> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_layout, 5);
+  messageDesc(file_qgraph_wire_v1_layout, 4);
 
 /**
  * @generated from message qgraph.wire.v1.ReplicaSet
@@ -414,7 +381,7 @@ export type ReplicaSet = Message<"qgraph.wire.v1.ReplicaSet"> & {
  * Use `create(ReplicaSetSchema)` to create a new message.
  */
 export const ReplicaSetSchema: GenMessage<ReplicaSet> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_layout, 6);
+  messageDesc(file_qgraph_wire_v1_layout, 5);
 
 /**
  * Plan is the placement that the controller moves towards. Its successor continues it.
@@ -442,7 +409,7 @@ export type Plan = Message<"qgraph.wire.v1.Plan"> & {
  * Use `create(PlanSchema)` to create a new message.
  */
 export const PlanSchema: GenMessage<Plan> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_layout, 7);
+  messageDesc(file_qgraph_wire_v1_layout, 6);
 
 /**
  * Outage is a server that is down, partitioned or not voting in its shards. It survives a change of controller.
@@ -475,7 +442,7 @@ export type Outage = Message<"qgraph.wire.v1.Outage"> & {
  * Use `create(OutageSchema)` to create a new message.
  */
 export const OutageSchema: GenMessage<Outage> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_layout, 8);
+  messageDesc(file_qgraph_wire_v1_layout, 7);
 
 /**
  * @generated from message qgraph.wire.v1.Voter
@@ -497,7 +464,7 @@ export type Voter = Message<"qgraph.wire.v1.Voter"> & {
  * Use `create(VoterSchema)` to create a new message.
  */
 export const VoterSchema: GenMessage<Voter> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_layout, 9);
+  messageDesc(file_qgraph_wire_v1_layout, 8);
 
 /**
  * Configuration names a shard's voters. It is joint if outgoing is not empty.
@@ -521,7 +488,7 @@ export type Configuration = Message<"qgraph.wire.v1.Configuration"> & {
  * Use `create(ConfigurationSchema)` to create a new message.
  */
 export const ConfigurationSchema: GenMessage<Configuration> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_layout, 10);
+  messageDesc(file_qgraph_wire_v1_layout, 9);
 
 /**
  * @generated from message qgraph.wire.v1.Ballot
@@ -543,7 +510,7 @@ export type Ballot = Message<"qgraph.wire.v1.Ballot"> & {
  * Use `create(BallotSchema)` to create a new message.
  */
 export const BallotSchema: GenMessage<Ballot> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_layout, 11);
+  messageDesc(file_qgraph_wire_v1_layout, 10);
 
 /**
  * NodeStatus is one server's view of itself.
@@ -719,7 +686,7 @@ export type NodeStatus = Message<"qgraph.wire.v1.NodeStatus"> & {
  * Use `create(NodeStatusSchema)` to create a new message.
  */
 export const NodeStatusSchema: GenMessage<NodeStatus> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_layout, 12);
+  messageDesc(file_qgraph_wire_v1_layout, 11);
 
 /**
  * Contacts has the cluster times at which the current process of each server has first and last answered this one.
@@ -750,7 +717,7 @@ export type Contacts = Message<"qgraph.wire.v1.Contacts"> & {
  * Use `create(ContactsSchema)` to create a new message.
  */
 export const ContactsSchema: GenMessage<Contacts> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_layout, 13);
+  messageDesc(file_qgraph_wire_v1_layout, 12);
 
 /**
  * KeyConflict counts the recent reruns or waits that a key has caused for one reason.
@@ -798,7 +765,7 @@ export type KeyConflict = Message<"qgraph.wire.v1.KeyConflict"> & {
  * Use `create(KeyConflictSchema)` to create a new message.
  */
 export const KeyConflictSchema: GenMessage<KeyConflict> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_layout, 14);
+  messageDesc(file_qgraph_wire_v1_layout, 13);
 
 /**
  * PrincipalLoad covers the last few seconds. A cost is an estimate of CPU time on all servers together.
@@ -848,7 +815,7 @@ export type PrincipalLoad = Message<"qgraph.wire.v1.PrincipalLoad"> & {
  * Use `create(PrincipalLoadSchema)` to create a new message.
  */
 export const PrincipalLoadSchema: GenMessage<PrincipalLoad> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_layout, 15);
+  messageDesc(file_qgraph_wire_v1_layout, 14);
 
 /**
  * @generated from message qgraph.wire.v1.ReplicaStatus
@@ -976,7 +943,7 @@ export type ReplicaStatus = Message<"qgraph.wire.v1.ReplicaStatus"> & {
  * Use `create(ReplicaStatusSchema)` to create a new message.
  */
 export const ReplicaStatusSchema: GenMessage<ReplicaStatus> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_layout, 16);
+  messageDesc(file_qgraph_wire_v1_layout, 15);
 
 /**
  * @generated from message qgraph.wire.v1.PendingAttempt
@@ -1018,5 +985,5 @@ export type PendingAttempt = Message<"qgraph.wire.v1.PendingAttempt"> & {
  * Use `create(PendingAttemptSchema)` to create a new message.
  */
 export const PendingAttemptSchema: GenMessage<PendingAttempt> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_layout, 17);
+  messageDesc(file_qgraph_wire_v1_layout, 16);
 
