@@ -56,6 +56,7 @@ var Bugs = []Bug{
 	{"key_index_ends_early", "storage/changelog/key_index.go", " + s.getSlotWidth() - 1}", "}"},
 	{"previous_ignores_members", "protocol/feed/merge.go", "previousBodies[change.Key]; change.Previous != nil {", "previousBodies[change.Key]; false {"},
 	{"leader_accepts_stale_exclusion", "protocol/participant/retention.go", "return id < max(", "return false && id < max("},
+	{"key_history_ignores_omissions", "protocol/feed/retention.go", "if lastUs == 0 {", "if lastUs >= 0 {"},
 	{"feed_merges_batch", "protocol/frontend/commits.go", "commit.OmitsMembers && cs.process.ChangeRetention != nil {", "commit.Members = nil; false {"},
 	{"member_replaces_listed_edit", "client/txn/member_changes.go", "e.inherited.kind == changeEdit || ", ""},
 	{"shared_consumer_ignores_keys", "protocol/feed/consumer.go", "blockedKeys[hash] = true", "blockedKeys[hash] = false"},

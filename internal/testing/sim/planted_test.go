@@ -33,6 +33,7 @@ var quickerTests = map[string]string{
 	"expiry_trusts_cached_retention":    "TestServersWithoutShard0ApplyNoStaleSizeLimit",
 	"leader_ignores_logged_retention":   "TestServerWithAStaleRetentionExpiresNoChange",
 	"leader_accepts_stale_exclusion":    "TestServerWithAStaleExclusionOmitsNoChange",
+	"key_history_ignores_omissions":     "TestKeyHistoryFailsAfterALateExcludedCommit",
 	"index_entries_are_changes":         "TestIndexEntriesDoNotFillTheChangeLog",
 	"expiry_keeps_cursors":              "TestCursorBeforeAMissingCommitExpires",
 
