@@ -36,3 +36,14 @@ This build relays bare times, and moves a session to the leader of its calls and
 
 Again one driver's report was not retrieved. Watches fell from 8.4 frames to 1.9. In the first two rows, three or four drivers were starved: their own p50 was 170 ms or more, and they used up to five times the others' CPU per commit.
 So those rows do not compare with the earlier build's. They had 13,000 and 16,000 unknown outcomes, warm-up included. The warm-ups of the last two rows had about 127,000 and 37,000 failures, nearly all refusals.
+
+## 58ea2354
+
+[Performance](../docs/performance.md#separate-machines) has this build's table, from all 32 drivers. It adds a floor of 32 slots for the call worker, keeps calls in their queue after a transient abort, and lets a grant wait for its members' reads.
+A hot call ran 1.2 times instead of 1.9, its p50 fell from 68 to 23 ms, and 7 missed instead of 2,838. The machines differed, so that gain is not attributed to one change. Plain code's hot depots did not improve on 6050f53d.
+
+The store's count of commits matched each run's acknowledged ones exactly. What remains:
+
+- The warm-ups refuse tens of thousands of requests, just after 30,000 sessions have connected and while they move to their leaders.
+- About 300 elections per run, without a fault. Whether hosts stalled was not recorded.
+- Plain code's 64 clients take turns on the hottest depot, one round trip each.

@@ -206,6 +206,10 @@ func TestRunbookRepairsDamagedObjects(t *testing.T) {
 	putObject(t, client, key, "first")
 	startBackground(t, exec.Command(clustertest.BuildBinary(t), "backup", "--continuous", location, address))
 	waitForArchive("first")
+	waitUntil(t, func() error { // no earlier time than the archive's first marker can be selected
+		_, _, err := runCommand(t, "export", "--archive", location, "--as-of", time.Now().Add(-3*time.Second).UTC().Format(time.RFC3339Nano))
+		return err
+	})
 	timeBeforeFeed := "2020-01-01T00:00:00Z"
 	putObject(t, client, key, "legitimate")
 	expected := getSortedExport(t, address)
