@@ -23,3 +23,7 @@ Both candidates give wrong answers, by their source:
 
 Correcting either takes a second implementation of `test` and of pointers. `jsonedit` already had exact numbers and a splitter that keeps spellings, so the patch is built on those.
 It splits only the containers that a path enters. One `replace` took 7.5 us on 10 members and 34 ms on 50,000 (950 KB), on a busy machine.
+
+## From Python
+
+One run on five local servers of a busy machine, at 3eaaee70: a patch took 2.2 ms, a read and a write 3.5 ms, and 9,999 patches in one commit 135 ms. With 32 threads on one object, patches committed 1,570 a second, and reads with writes 156.
