@@ -100,3 +100,6 @@ None of these hides lost data or a wrong answer.
 
 In seed 12759, the simulator's workers drew a random partition for every receive, and spent 51 s waiting on drained ones. After the faults have ended, a worker now stays on a partition while that has batches.
 The faults, checks and time limit are unchanged, and a second reader agreed.
+
+A second reader judged three changes as strict as before, by reading: that rate, the runbook test's wait for the archive's first time marker, and `relayed_watch_pushes` among a batch's queued lists.
+No test now covers packet loss at 2,000 a second.

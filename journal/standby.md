@@ -76,3 +76,8 @@ Next ideas, none measured:
 - Every write names its placement, because the feed does not say whether that has changed. A profile shows the front end reading for those group changes. A flag in the feed would skip that for objects that have not moved.
 - The applier stores a window only after it has written the previous one. Overlapping the two would save about a quarter of each cycle.
 - Two clusters on separate machines would show whether one follower, at 1.5 cores, carries the peak.
+
+## `--accept-loss` after an interrupted switch
+
+A sealed standby that had missed its primary's later promotion completed the switch, and reported that it had every transaction. With `--accept-loss` it does not ask the primary, so it cannot know that.
+Such a promotion is now always an unplanned one. The cost is that its consumers expire even if nothing was lost.

@@ -167,4 +167,9 @@ func TestInterruptedSwitchNeedsThePrimary(t *testing.T) {
 	north.waitForRole("a primary", func(role status.ClusterRole) bool { return role.Name == status.RolePrimary })
 	south.expectFailure("has been promoted again", "cluster", "promote")
 	south.expectFailure("is a standby", "put", "key", "misdirected")
+
+	north.forEachServer(north.Kill)
+	if output := south.expectSuccess("cluster", "promote", "--accept-loss"); !strings.Contains(output, "it lacks the transactions") {
+		t.Errorf("the promotion has printed %q, expected a report of the loss", output)
+	}
 }

@@ -112,14 +112,15 @@ func newOutdatedHandoverError(primaryID uint64) error {
 		"`qgraph standby init --discard-data` seeds this one again; only if that cluster is lost, add --accept-loss", primaryID)
 }
 
-// checkHandover refuses a lossless promotion if the primary has been promoted again since its fence. With acceptsLoss it
-// makes the promotion an unplanned one instead, which expires the consumers and fences the primary again.
+// checkHandover refuses a lossless promotion if the primary has been promoted again since its fence. With acceptsLoss the primary
+// has not been asked, so the promotion becomes an unplanned one, which expires the consumers and fences the primary again.
 func (s controlStore) checkHandover(ctx context.Context, stored control, acceptsLoss bool) (control, error) {
-	layout, err := s.fetchLayout(ctx)
-	if err != nil || layout.Fence.GetTerm() <= stored.Handover.FenceTerm {
+	if !acceptsLoss {
+		layout, err := s.fetchLayout(ctx)
+		if err == nil && layout.Fence.GetTerm() > stored.Handover.FenceTerm {
+			err = newOutdatedHandoverError(layout.Fence.Id)
+		}
 		return stored, err
-	} else if !acceptsLoss {
-		return stored, newOutdatedHandoverError(layout.Fence.Id)
 	}
 	stored.Promotion = &promotion{CurrentAtMs: stored.Promotion.CurrentAtMs}
 	return stored, s.editControl(ctx, func(_ *txn.Tx, edited *control) error {
