@@ -80,4 +80,5 @@ Next ideas, none measured:
 ## `--accept-loss` after an interrupted switch
 
 A sealed standby that had missed its primary's later promotion completed the switch, and reported that it had every transaction. With `--accept-loss` it does not ask the primary, so it cannot know that.
-Such a promotion is now always an unplanned one. The cost is that its consumers expire even if nothing was lost.
+Such a promotion is now always an unplanned one. A first version also prepared the standby again, to expire its consumers. A second reader found that this could overwrite the metadata of a cluster
+that a concurrent promotion had opened, so a finished preparation stays.

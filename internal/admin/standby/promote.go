@@ -113,16 +113,22 @@ func newOutdatedHandoverError(primaryID uint64) error {
 }
 
 // checkHandover refuses a lossless promotion if the primary has been promoted again since its fence. With acceptsLoss the primary
-// has not been asked, so the promotion becomes an unplanned one, which expires the consumers and fences the primary again.
+// has not been asked, so the promotion becomes an unplanned one, which reports a possible loss and fences the primary again.
 func (s controlStore) checkHandover(ctx context.Context, stored control, acceptsLoss bool) (control, error) {
-	if !acceptsLoss {
-		layout, err := s.fetchLayout(ctx)
-		if err == nil && layout.Fence.GetTerm() > stored.Handover.FenceTerm {
-			err = newOutdatedHandoverError(layout.Fence.Id)
-		}
+	layout, err := s.fetchLayout(ctx)
+	if err != nil {
 		return stored, err
 	}
-	stored.Promotion = &promotion{CurrentAtMs: stored.Promotion.CurrentAtMs}
+	switch isOutdated := layout.Fence.GetTerm() > stored.Handover.FenceTerm; {
+	case isOutdated && acceptsLoss:
+		stored.Promotion = &promotion{CurrentAtMs: stored.Promotion.CurrentAtMs}
+	case isOutdated:
+		return stored, newOutdatedHandoverError(layout.Fence.Id)
+	case acceptsLoss: // FirstCursor stays, because a concurrent promotion may serve by now, and prepareToServe must not run again
+		stored.Promotion.IsLossless = false
+	default:
+		return stored, nil
+	}
 	return stored, s.editControl(ctx, func(_ *txn.Tx, edited *control) error {
 		edited.Promotion = stored.Promotion
 		return nil
