@@ -1,6 +1,7 @@
 package qgraph_test
 
 import (
+	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -19,7 +20,7 @@ var (
 func readManual(t *testing.T) (textByPath map[string]string) {
 	t.Helper()
 	textByPath = map[string]string{}
-	for _, pattern := range []string{"*.md", "docs/*.md", "spec/*.md", "clients/*/*.md", "examples/*/*.md"} {
+	for _, pattern := range []string{"*.md", "docs/*.md", "spec/*.md", "spec/*/*.md", "bench/*.md", "clients/*/*.md", "examples/*/*.md"} {
 		paths, _ := filepath.Glob(pattern)
 		for _, path := range paths {
 			text, err := os.ReadFile(path)
@@ -64,5 +65,32 @@ func TestManualNamesExistingSourceFiles(t *testing.T) {
 				t.Errorf("%s: %v", path, err)
 			}
 		}
+	}
+}
+
+// TestManualStatesEachCitedRuleOnce compares the safety rules that comments cite, such as "(S3)", with the headings in spec/.
+func TestManualStatesEachCitedRuleOnce(t *testing.T) {
+	ruleHeading := regexp.MustCompile(`(?m)^#+ ([A-Z]\d+): `)
+	headingCountByRule := map[string]int{}
+	for _, text := range readManual(t) {
+		for _, match := range ruleHeading.FindAllStringSubmatch(text, -1) {
+			headingCountByRule[match[1]]++
+		}
+	}
+	citation := regexp.MustCompile(`//.*\(([ACDHMPRSV]\d\d?)\)`)
+	err := filepath.WalkDir("internal", func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || filepath.Ext(path) != ".go" || strings.HasSuffix(path, ".pb.go") {
+			return err
+		}
+		source, err := os.ReadFile(path)
+		for _, match := range citation.FindAllSubmatch(source, -1) {
+			if count := headingCountByRule[string(match[1])]; count != 1 {
+				t.Errorf("%s cites the rule %s, which has %d headings in spec/, expected 1", path, match[1], count)
+			}
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
 	}
 }

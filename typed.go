@@ -80,6 +80,27 @@ func ModifyJSON[T any](tx *Tx, key string, modify func(*T) error) error {
 	return tx.Put(key, data, current.Refs...)
 }
 
+// ErrPatchFailed reports that a test of PatchJSON failed, that a path is absent, or that the value is not JSON.
+var ErrPatchFailed = jsonedit.ErrPatchFailed
+
+// PatchJSON applies a JSON Patch (RFC 6902) to an object's value. It keeps the references, the order of members, and the
+// text of what the patch does not change. With ErrPatchFailed it writes nothing. A malformed patch is ErrInvalid.
+func PatchJSON(tx *Tx, key string, patch []byte) error {
+	operations, err := jsonedit.ParsePatch(patch)
+	if err != nil {
+		return refuseWrite(tx, key, fmt.Errorf("%w: %w", ErrInvalid, err))
+	}
+	object, err := tx.Get(key)
+	if err != nil {
+		return err
+	}
+	value, err := operations.Apply(object.Value)
+	if err != nil {
+		return fmt.Errorf("%w (key %q)", err, key)
+	}
+	return tx.Put(key, value, object.Refs...)
+}
+
 // DecodeProto decodes the value of object into message. It returns ErrNotFound if the object is absent.
 func DecodeProto(object Object, message proto.Message) error {
 	return decodeValue(object, "protobuf", func(data []byte) error { return proto.Unmarshal(data, message) })

@@ -153,3 +153,29 @@ func TestModifyJSONRefusesToOverwriteAValueThatModifyWrites(t *testing.T) {
 	}
 	requireEqual(t, string(f.get(key).Value), "1")
 }
+
+func TestPatchJSONWritesNothingIfItFails(t *testing.T) {
+	f := newFixture(t)
+	key, ref := f.formatKey("document"), qgraph.Ref{Label: "next", Key: "a"}
+	f.put(key, `{"price":1.10}`, ref)
+	const addition = `{"op":"add","path":"/n","value":1}`
+	err := f.Update(f.ctx, func(tx *qgraph.Tx) error {
+		if err := qgraph.PatchJSON(tx, key, []byte(`[{"op":"remove","path":"/price"},{"op":"remove","path":"/n"}]`)); !errors.Is(err, qgraph.ErrPatchFailed) {
+			t.Errorf("the removal of an absent member gave %v, expected ErrPatchFailed", err)
+		}
+		if err := qgraph.PatchJSON(tx, key+"-absent", []byte(`[]`)); !errors.Is(err, qgraph.ErrNotFound) {
+			t.Errorf("the patch of an absent object gave %v, expected ErrNotFound", err)
+		}
+		return qgraph.PatchJSON(tx, key, []byte("["+addition+"]"))
+	})
+	if object := f.get(key); err != nil || string(object.Value) != `{"price":1.10,"n":1}` || !slices.Equal(object.Refs, []qgraph.Ref{ref}) {
+		t.Errorf("the object is %s %v, with error %v", object.Value, object.Refs, err)
+	}
+	err = f.Update(f.ctx, func(tx *qgraph.Tx) error {
+		_ = qgraph.PatchJSON(tx, key, []byte(addition))
+		return tx.Delete(key)
+	})
+	if !errors.Is(err, qgraph.ErrInvalid) {
+		t.Errorf("an update that ignores a malformed patch gave %v, expected ErrInvalid", err)
+	}
+}

@@ -14,12 +14,15 @@ Each file records one decision or one bug: the problem, the options with their n
 - [What cluster version 3 costs the commit path](cost-of-cluster-version-3.md)
 - [What the fixes after ac969c7 cost the main job](cost-of-the-fixes.md)
 - [What indexes, the change feed and continuous backup cost](feature-costs.md)
+- [A verdict on each promise](promise-check.md)
 - [An independent check of the promises](independent-check.md)
 - [An independent test of the late changes](independent-test-of-late-changes.md)
+- [An independent test of queues and budgets](independent-test-of-queues-and-budgets.md)
 - [Independent test of range rights, schemas, JSON Patch and the Python client](independent-test-of-ranges-and-schemas.md)
 - [An independent test of the standby](independent-test-of-the-standby.md)
 - [Independent test of relays, session moves and live lists](independent-test-of-watches-and-lists.md)
 - [Comparing Go, TypeScript and HTTP](interface-comparison.md)
+- [Each interface against b69ded6](interface-times.md)
 - [One-machine figures for placement, advisory locks and calls](one-machine-figures.md)
 - [Which of the server's optimizations stay](optimization-ablation.md)
 - [The peak on separate machines](peak-on-separate-machines.md)
@@ -27,7 +30,10 @@ Each file records one decision or one bug: the problem, the options with their n
 - [Promises that the release 141b739 did not make](promises.md)
 - [Review of the code against its dependencies](review.md)
 - [Figures of the second release](second-release-figures.md)
+- [Figures of earlier releases and superseded builds](earlier-figures.md)
 - [The runs on 120 machines](separate-machines.md)
+- [Every target, met or missed](targets.md)
+- [Where the time goes at the peak](where-the-time-goes.md)
 
 ## Commit path
 
@@ -64,6 +70,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [One client's latency](single-client-latency.md)
 - [A slow link to a client counted as a dead server](slow-client-links.md)
 - [What the slowest percent waits for](tail-latency.md)
+- [Where a commit spends its time on five servers](where-a-commit-spends-its-time.md)
 - [Connections between servers](transport.md)
 
 ## Reads, views and caches
@@ -75,6 +82,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [Errors that rested on a stale copy were final](errors-from-stale-copies.md)
 - [A transaction committed after an ignored error](ignored-read-errors.md)
 - [A large view on starved cores fails as unavailable (open)](large-view-on-starved-cores.md)
+- [A large commit on starved cores misses its deadline (open)](large-commit-on-starved-cores.md)
 - [Listing an object's counters](listing-counters.md)
 - [100,000 reads of one object's counters stopped the cluster](many-reads-of-one-object.md)
 - [Reads that follow a redirect](redirected-reads.md)
@@ -101,6 +109,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [An object kept its group across a deletion](group-survived-a-batched-delete.md)
 - [Hot objects](hot-objects.md)
 - [When to lock, and a handoff in one round trip](lock-handoff.md)
+- [What a turn on a hot object consists of](turns-on-hot-objects.md)
 - [Reading other shards before a lock's grant](lock-prefetch.md)
 - [A hot object spreads a pending attempt's locks](locks-behind-a-pending-attempt.md)
 - [A pending attempt keeps its locks on healthy shards](locks-of-pending-attempts.md)
@@ -122,6 +131,7 @@ Each file records one decision or one bug: the problem, the options with their n
 ## Overload and admission
 
 - [Admission by measured queue delay](admission.md)
+- [Conflicts as a sign of congestion](conflicts-as-congestion.md)
 - [Catching up comes before bulk writes](catch-up-before-bulk-writes.md)
 - [An overloaded hot object stopped committing](collapse-of-an-overloaded-hot-object.md)
 - [Updates of two hot objects were refused far below their timeout](false-refusals-of-overlapping-updates.md)
@@ -137,6 +147,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [The first refusals of an overload take a second](slow-first-refusals.md)
 - [After one slow update, a hot object kept refusing updates](slow-update-caused-lasting-refusals.md)
 - [Refusals for a size that was no longer true](stale-size-refusals.md)
+- [Refusals after 30,000 sessions have connected](warm-up-refusals.md)
 - [The first requests of an overload are refused only at their deadline](warm-up-admits-a-backlog.md)
 
 ## Functions and calls
@@ -145,6 +156,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [A queue and an overlay for calls](call-queue.md)
 - [A call on an unavailable shard was retried until its deadline](call-retried-until-its-deadline.md)
 - [A sequencer for calls](call-sequencer.md)
+- [Where a call's time goes](call-time.md)
 - [The worker's path for one call](call-worker.md)
 - [Calls on an object that clients lock ran six times each](calls-beside-locked-updates.md)
 - [Calls](calls.md)
@@ -311,10 +323,11 @@ Each file records one decision or one bug: the problem, the options with their n
 ## Failure detection and failover
 
 - [Flow control for transfers](catch-up.md)
+- [A cancelled transfer kept a current server unready for 30 s](cancelled-transfer.md)
 - [A clean restart keeps the vote](clean-restart.md)
 - [A clean stop without a live link lost the vote](clean-stop-without-links.md)
 - [A healthy shard was reported unavailable during a split](detour-during-ping.md)
-- [A failover can wait for a checkpoint (open)](failover-waits-for-a-checkpoint.md)
+- [A failover can wait for a checkpoint](failover-waits-for-a-checkpoint.md)
 - [Where the time of a failover goes](failover.md)
 - [Short failovers during one long wait added up to an outage](failovers-of-a-wait-add-up.md)
 - [One failure detector and one health score](failure-detector.md)
@@ -381,6 +394,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [File descriptors](file-descriptors.md)
 - [A fractional cacheBytes ended a Node.js process](fractional-cache-size.md)
 - [Keeping resident memory within `--memory`](memory-limit.md)
+- [The memory of concurrent large commits](large-commit-memory.md)
 - [The time of a replay, and memory after the cache's rewrite](replay-time.md)
 - [Preparing the log's files in advance](spare-log-files.md)
 - [Outcome records outlived their retention beside an idle shard](watermark-after-a-checkpoint.md)

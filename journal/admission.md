@@ -95,7 +95,9 @@ The worker now always runs 32, and none is. A busy server also moves no session,
 
 ## Open
 
-- Calls have no limit in their client. At 7.5 times the capacity, with 16 KiB writes, their refusals take up to 0.5 s in the first half second, although the worker's queue holds them for 25 ms. The
-  likely cause is the round trip through event loops that are then slow.
+- Calls have no limit in their client. At 7.5 times the capacity, with 16 KiB writes, their refusals take up to 0.5 s in the first half second, although the worker's queue holds them for 25 ms. A log
+  of the worker's limit showed the cause. Commits then take longer than that delay, and no server has reported saturation yet, so the slots count as blocked and every expired waiter starts: 392 ran at once.
+  Without that rule for the worker, the refusals' p99 was 118 ms instead of 330 to 455, and under 100 only with its limit also held at 64. Applying the rule only after a transaction that was faster than the delay
+  gave 108 to 206 ms on four seeds. Neither was kept: both refuse transactions that are only slow, on servers that are idle. An exact rule needs a report of saturation within one iteration.
 - A client still obeys the lowest grant of all servers, and not that of its first key's leader, which it cannot know before the function runs.
 - Requests that wait for a leader share one budget, not one per shard. Its excess is retried, not refused.

@@ -7,7 +7,7 @@ and indexes only for 4 s, with the default 256 transactions in flight.
 
 ## Throughput
 
-The method is in [performance.md](../docs/performance.md#indexes-change-feed-and-continuous-backup). Each round ran the rows from top to bottom, and each commit used its own driver.
+The method is in [the earlier figures](earlier-figures.md#indexes-change-feed-and-continuous-backup). Each round ran the rows from top to bottom, and each commit used its own driver.
 The machine's cores waited 465 s for the host in round 1, and 3 and 4 s in the others.
 
 | in use | txn/s | p99 ms | server CPU us | client CPU us | prepares | lag at the end, s |
@@ -47,3 +47,20 @@ Cells are the median (maximum) in ms of the first frame; a new member; an edit.
 | first 10,000 | 284 (325); 109 (143); 54 (155) | 238 (255); 110 (131); 49 (78) |
 | first 20, replaced by every write | 275 (319); 118 (143); 115 (141) | 276 (309); 104 (126); 93 (119) |
 | first 1,000, replaced by every write | 249 (297); 112 (136); 112 (133) | 279 (298); 103 (151); 105 (117) |
+
+## A profile of two indexes
+
+Profiles of `bench/backup.sh continuous --groups`, on an overloaded machine, found no large cause that a local change removes. Shares are of the servers' CPU with the features in use.
+
+| part | share |
+|---|--:|
+| Deriving the entries, in the front end and again at the leader | 3% |
+| Appending to the change log | 2.5% |
+| Writing its segments, with their key index | 1.7% |
+| Closing every shard's time for a reader, which does not grow with the rate | 2.6% |
+| Merging pages | 1.3% |
+
+The rest is spread over replication, decisions and checkpoints. With 16 partitions, an index turns a commit of one log entry into two votes and two decisions. Only [partitioning by a field](partitioning-by-field.md) avoids that.
+A short run also charges the feed for the first use of its memory: faulting in new pages took 18% of one profile.
+
+Validating short values with `gjson.Valid` cut a derivation from 5.7, 5.4 and 5.0 us to 5.0, 4.0 and 4.7 us. That is under 1% of a commit, so it was not kept. **The target of 30% for all features is missed.**

@@ -178,3 +178,14 @@ The guess that it had to reach the limit of 16,384 deferred reads was wrong: its
 That was not enough. At a load average of about 200 on 32 cores, it failed 1 of 5 more runs, and two other tests of `internal/server` that move tens of MiB also ran out of time.
 The race detector remaps its shadow memory for each large allocation. With `clear_shadow_mmap_threshold` raised, one run of the slowest tests took 10 s of system time instead of 37.
 CI now sets that, and runs the package alone. Fewer parallel tests made no difference.
+
+## The largest batch under the race detector
+
+`TestLargestBatchIsFollowedBySmallOnes` exceeded its 20 s in three runs of CI. Its 66 MiB were 8.6 million integers, whose encoding and decoding the race detector instruments one by one.
+The batch is now one byte string of that size. The timeout and the assertions are unchanged.
+
+## One function's share of the call slots (open)
+
+`TestOneFunctionCannotOccupyAllCallSlots` failed in two runs of CI, when 32 of its large calls filled the server's budget of request bytes. The test is unchanged, because two replacements failed.
+One waited for 33 refusals. It passed, but checked no cause, and would hang if 32 calls stayed. The other repeated each call until the limit per function refused it, and never ended.
+So that limit is probably not reached before the budget of bytes is full, which would make this a bug of the server.

@@ -227,3 +227,39 @@ Nine local servers with TLS and `--rate 700`, on 32 cores that were shared with 
 | 103f78c4 | 85 to 110 | 69,008 | 9 | 314 calls over 10 s, on the queues and on hot registers; 9 refused calls; two empty disks caught up in 67 s. One false alarm: a token's feed had its own key. |
 | f16e4378 with the fix | 43 to 86 | 96,893 | 11 | None. The slowest call took 9.98 s, and the slowest catch-up 30 s. |
 | 8af507b3, ecfdea6f and the fix | 53 to 79 | 112,712 | 17 | 25 calls over 10 s, up to 16 s, and one refused call. Most wrote hot registers while two servers were down and others restarted. Whether only the load caused that is unknown. |
+
+## The run of 39fe5b1 on separate machines
+
+The figures are of a 200 s run of commit `39fe5b1` on nine separate machines, with 120,679 calls. Two servers and then all lost power. Two were paused, two were
+cut off, and all lost 2% of their packets for 15 s. Rights were checked on one busy machine, in a run with 112,712 calls and all 16 kinds of fault.
+
+| promise | check | checked | violations |
+|---|---|--:|--:|
+| 1. Never undone | Each committed write is overwritten, or read at the end | 96,131 | 0 |
+| 2. Strictly serializable | Transactions and exports have no cycle of dependencies and real time, also through absent keys and counters | 100,280 | 0 |
+| 3. A stale read aborts | No read returns a version that was overwritten before its call; none is overwritten twice | 267,947 | 0 |
+| 4. One outcome | No write of an uncommitted call is seen; two clients resolve each pending one to the same outcome and result | 23,352 | 0 |
+| 4. Fails fast | Probes without a majority get an explicit error or are pending within 5 s; the slowest error took 3.6 s | 415 | 0 |
+| 5. Healthy shards commit | Probes commit within 5 s; the longest stall was 0.8 s | 31,699 | 0 |
+| 5. No errors | No probe of healthy shards fails, and no call with a 20 s timeout while at most F servers are down | 92,174 | 0 |
+| 5. Nothing starves | No such call takes over 10 s, and no watch lags that long | 60,475 | 0 |
+| Counters | Reads equal the committed adds, within bounds; each `ErrBound` has a cause | 2,151 | 0 |
+| Idempotency keys | Each key commits once. A repeated `Call` returns the first result, and another HTTP request with the key fails | 2,967 | 0 |
+| Watches and exports | States are serializable, never go back, and start and end current | 5,991 | 0 |
+| Catch-up | `/healthz` succeeds within 60 s of a repair, and `qgraph verify` at the end | 22 | 0 |
+| Deployments | No call runs a version that was replaced before it began, unless its server is cut off from the deployment | 7,255 | 0 |
+| Queries | Counts, pages, referrers and listings fit the serial order, and two updates never miss each other's new object | within 1 to 4 | 0 |
+| Unique indexes | No read, frame or prefix of the feed has a value twice; each refusal has a cause; no build under load fails | 24,732 | 0 |
+| Expiry | No object is deleted after its renewal | 426 | 0 |
+| Live queries | Frames of ranges, traversals and counters are serializable, never go back, and end current | 5,529 | 0 |
+| Change feed | Readers and consumers get each commit whole and no other, after its dependencies | 148,669 | 0 |
+| Continuous backup | Exports and a restore as of a time are serializable, and lie between the two printed times | 13 | 0 |
+| Rights | Every request outside a token's rights fails, and a permitted write once the token is revoked. A token's feed has only its keys | 1,036 | 0 |
+
+Its limits at that commit:
+
+- While servers fail and CPU is short, a call can take over 10 s, because a server with an empty disk must compile the functions.
+- On a machine that is short of CPU, updates of hot objects and ranges can take over 10 s during a fault: 25 of 48,063 in the run on one machine, the slowest 16 s. One call was refused.
+- It does not check sign-in through OpenID Connect, or erasure.
+- An error can take over 5 s if a commit is pending across one failure and its rerun meets another.
+- It misses faults that need exact timing, and a log that is not synced. Only the simulator finds those.

@@ -24,6 +24,13 @@ Both candidates give wrong answers, by their source:
 Correcting either takes a second implementation of `test` and of pointers. `jsonedit` already had exact numbers and a splitter that keeps spellings, so the patch is built on those.
 It splits only the containers that a path enters. One `replace` took 7.5 us on 10 members and 34 ms on 50,000 (950 KB), on a busy machine.
 
+## In the client libraries
+
+Go's `PatchJSON` uses the gateway's code, also inside a function. The TypeScript client has its own transaction engine, so it needs its own patch. One on the parsed values of `modifyJson`
+would be half as long, but would round a long decimal that it moves or tests. So it splits text too. `TestPatchesAgree` compares the bytes and errors of both with HTTP's: 6,000 random patches agreed in its first run.
+
+A patch that does not apply depends on the stored value, as an absent object does. So a function may handle that error and commit. A malformed patch is a refused write.
+
 ## From Python
 
 One run on five local servers of a busy machine, at 3eaaee70: a patch took 2.2 ms, a read and a write 3.5 ms, and 9,999 patches in one commit 135 ms. With 32 threads on one object, patches committed 1,570 a second, and reads with writes 156.

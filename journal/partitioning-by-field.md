@@ -62,3 +62,53 @@ The price is a query of all depots, which asks 1,024 shards, and cannot be watch
 
 Two attempts were ended by a timeout of 270 s, before the import's 312 s. In a third on the same machine, all five servers exited after 11.9 million rows, and their logs were lost. A full disk would explain that:
 a run takes 34 GB, a like machine had 79 GB free, and the first two may have left their data. That is not confirmed. A fourth, on a fresh machine, finished and gave the [figures](../docs/performance.md#per-depot-lists).
+
+## The first query after an import
+
+Two runs with 20 million objects each had one search of 2.2 s, and those with 2 million one of 0.9 or 1.3 s. Wherever the samples were logged, it was the first. A leader orders its unflushed changes only once a page is read
+(`storage.changeIndex`), so that shards without queries pay nothing. An import leaves its last minute of entries there, on the index's 16 shards. Profiles of the first 3 s had 0.4, 1.6, 0.4, 1.0 and 1.8 s in that function,
+on the five event loops, and the search waits for the slowest. Other requests pass between its slices.
+
+This was left as it is. Ordering every change at once would add that time to every import, on all five replicas. An index that is partitioned by a field spreads its entries over all shards, and its first pages took at most 67 ms.
+
+The first of those runs also had a median of 230 ms for gRPC's pages, and 120 ms for the command's, against 12 ms over HTTP. The benchmark then timed one interface after the other, so those two columns were
+one period of 8 s. Now the interfaces take turns, and gRPC's median is 11.5 ms, against 11.8 over HTTP. The slow period did not recur, so its cause is unknown. Compactions took a third of the servers' CPU directly after the import.
+
+The input of the second run with 20 million objects has one word per shipment. The others have a second word, which all shipments share.
+
+## Each call on 2 and 20 million objects
+
+20,000 depots in groups, with an index that is [partitioned by depot](../docs/indexes.md#partitioning-by-a-field) and one on `words[]:nocase`. Five servers with TLS and all clients shared the 32 cores of a busy host, in one run of each size.
+The import under both indexes and a schema took 40 s and 357 s, and up to 33 GB of disk. The calls followed it directly, while the servers compacted.
+Each figure is the median of 21 or 15 calls, in milliseconds. A watch is timed until its first frame.
+
+| 2 million; 20 million objects | Go | TypeScript | HTTP | gRPC | command | function |
+|---|--:|--:|--:|--:|--:|--:|
+| An object by its key | 1.4; 4.4 | 6.1; 11 | 3.1; 5.3 | 2.9; 5.1 | 45; 61 | |
+| ... with a range right | 3.3; 4.4 | 8.2; 13 | 4.7; 8.8 | 5.0; 7.6 | 45; 61 | |
+| A depot's first 20 | 4.4; 12 | 9.3; 15 | 5.6; 12 | 6.5; 12 | 49; 76 | 6.7; 14 |
+| ... with a range right | 3.7; 7.4 | 6.7; 16 | 5.3; 9.6 | 5.1; 12 | 53; 71 | |
+| Sum of a depot's 91; 991 | 4.1; 8.2 | 7.2; 12 | 5.5; 12 | 5.2; 14 | 56; 76 | 6.2; 13 |
+| ... with a range right | 2.8; 6.2 | 5.4; 11 | 3.9; 7.2 | 4.4; 8.6 | 46; 55 | |
+| The first 20 with a word | 3.7; 13 | 7.1; 22 | 5.1; 16 | 5.4; 18 | 46; 80 | 6.1; 18 |
+| Live first 20 | 53; 95 | 59; 99 | 85; 97 | 99; 100 | 147; 147 | |
+| ... with a range right | 89; 78 | 93; 93 | 90; 89 | 91; 98 | 110; 150 | |
+| Live sum | 55; 88 | 58; 48 | 88; 99 | 51; 64 | 153; 145 | |
+| ... with a range right | 49; 52 | 55; 64 | 56; 95 | 90; 60 | 107; 113 | |
+| Live first 20 with their trucks | 93; 88 | 101; 108 | 97; 101 | 100; 94 | 153; 157 | |
+| ... with a range right | 92; 93 | 97; 97 | 97; 99 | 100; 100 | 146; 156 | |
+| JSON Patch of an indexed field | 4.0; 9.4 | 11; 20 | 6.7; 8.4 | 7.3; 9.9 | 48; 60 | 6.6; 8.8 |
+| ... under a schema | 3.9; 6.5 | 8.8; 19 | 4.6; 10 | 5.4; 9.6 | 45; 62 | 5.0; 13 |
+| Put that changes both indexes | 7.8; 11 | 9.5; 19 | 7.0; 12 | 7.2; 12 | 52; 63 | 7.5; 14 |
+| ... under a schema | 6.8; 15 | 13; 19 | 8.7; 15 | 7.8; 12 | 46; 53 | 9.3; 14 |
+
+The first search took 0.9 s and 2.2 s, because leaders [sort their unflushed changes](#the-first-query-after-an-import) for it. No other call took over 0.35 s.
+
+With 2 million objects, the check of the schema took 14 s. Then 30,000 different live lists of 20 opened in 5.0 s, on 60 clients with range rights. For 8 s, 3,000 reassignments a second each changed a list's order, and committed on one shard.
+Their p50 and p99 were 15 and 90 ms, against 6.2 and 28 without the lists. A change reached its frame after 87 ms, or 135 at the p99, and every list ended equal to a view.
+
+```sh
+export STEPS="board words schema deploy import calls writes ranges drop-schema writes"
+RATE=3000 DURATION=8s STEPS="$STEPS schema commits lists" bench/depotlists/run.sh 91
+MEMORY=16GiB SAMPLES=15 bench/depotlists/run.sh 991
+```

@@ -39,7 +39,16 @@ So those rows do not compare with the earlier build's. They had 13,000 and 16,00
 
 ## 58ea2354
 
-[Performance](../docs/performance.md#separate-machines) has this build's table, from all 32 drivers. It adds a floor of 32 slots for the call worker, keeps calls in their queue after a transient abort, and lets a grant wait for its members' reads.
+The idle round trip was 3 ms, and all 32 drivers reported.
+
+| | p50 ms | p99 ms | misses | hot p50 ms | hot misses | frames per commit | elections |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| plain code, 30 s from 23 s after the load | 20 | 1,950 | 0.71% | 226 | 13% | 17.8 | 326 |
+| plain code, a later 30 s | 15 | 827 | 0.18% | 84 | 3.5% | 16.0 | 349 |
+| `Call` from 30,000 dispatchers, 30 s | 10 | 156 | 0.03% | 23 | 0.01% | 15.3 | 287 |
+| plain code, 48 s in which two servers are paused for 8 s, and two others killed and restarted | 14 | 532 | 0.11% | 49 | 2.0% | 16.4 | 353 |
+
+This build adds a floor of 32 slots for the call worker, keeps calls in their queue after a transient abort, and lets a grant wait for its members' reads.
 A hot call ran 1.2 times instead of 1.9, its p50 fell from 68 to 23 ms, and 7 missed instead of 2,838. The machines differed, so that gain is not attributed to one change. Plain code's hot depots did not improve on 6050f53d.
 
 The store's count of commits matched each run's acknowledged ones exactly. What remains:

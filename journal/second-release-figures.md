@@ -19,9 +19,9 @@ objects through two failures, but with a p99 of about 90 ms instead of 10, and w
 | T7 | One depot: 1,000 txn/s at 1.1 attempts; 20,000 with counters | 2,459 at 1.02; 20,340 with counters, in two runs of three | yes, narrowly |
 | T8 | Boards at peak: views 50 ms, visible 250 ms, reassignments half slower | Overloaded at full size. At a fifth: 148 ms, 237 ms, 2.3 times. [On five servers](#hot-objects-and-boards) at a tenth: 16 ms, 152 ms, 2.6 times. | no |
 | T9 | Overload | See [guarantees.md](../docs/guarantees.md#overload) | partly |
-| T10 | Replacing a server at peak at most doubles the p99 | 95 ms against 89, with counters; see also [Rebalancing](../docs/performance.md#rebalancing) | yes, with counters |
+| T10 | Replacing a server at peak at most doubles the p99 | 95 ms against 89, with counters; see also [Rebalancing](earlier-figures.md#rebalancing) | yes, with counters |
 | T11 | 1% loss at peak: the full rate, p99 50 ms | The full rate; 92 ms against 89 without loss, with counters | partly |
-| T12 | Memory within its limit, restart in 10 s, import of 100,000 objects/s | 5% over [the smallest limit](../docs/performance.md#data-larger-than-memory); 1.9 to 4.5 s; [231,000](../docs/performance.md#import-and-backup) | nearly |
+| T12 | Memory within its limit, restart in 10 s, import of 100,000 objects/s | 5% over [the smallest limit](earlier-figures.md#data-larger-than-memory); 1.9 to 4.5 s; [231,000](earlier-figures.md#import-and-backup) | nearly |
 
 What limits it, with the attempts made, is in the journal: [the client's CPU](client-cpu.md), [cache misses](commit-cpu.md) and
 [the cost of using several cores](lanes.md) (T1), [syncs and wake-ups](single-client-latency.md) (T2),

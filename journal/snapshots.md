@@ -83,7 +83,7 @@ The two changes were not measured apart. CSV, which has no JSON to parse, took 2
 
 ## Timings on an overloaded machine
 
-On dedicated cores the commands are several times faster ([performance](../docs/performance.md#import-and-backup)).
+On dedicated cores the commands are several times faster ([performance](earlier-figures.md#import-and-backup)).
 
 Seconds per command on 5 local servers with F=2 and 1024 shards: the median of three runs, with the worst in brackets.
 An object has a 96-byte value and one reference. The 32-core machine was shared, with a load average of 205 to 255, so

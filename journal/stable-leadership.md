@@ -12,7 +12,10 @@ A first stall of 58 ms can cause an election, because the [detector](failure-det
 | 60 ms | 14 | 115 to 181, and once 319 | none |
 | 120 ms | 6 | 225 to 261 | not run |
 
-The tests allow 200 ms, so 40 stays. The 319 ms was not traced; it fits a client that waits for its own timeout of 240 ms. A busy cluster has 120 ms anyway, from its first stall of 20 ms.
+The tests allow 200 ms, so 40 stayed at first. A busy cluster has 120 ms anyway, from its first stall of 20 ms.
+
+The guess that the outlier had waited for the client's own timeout was wrong. A later one of 418 ms was traced: a client that leaves an isolated server tries five others, and then backs off. Its five were the other isolated
+server and four addresses without a process. Such addresses no longer count, and the least timeout is now 60 ms.
 
 ## One machine does not show it
 
@@ -51,3 +54,28 @@ In the simulator, a server that stalls repeatedly caused 23 elections for its 7 
 
 By the servers' logs, about 70% of those episodes were shorter than 450 ms. So an outlier is now slow only after that time, or after 200 ms if its score is 200 ms or more. One second was tried, and failed the tests that
 allow a really slow leader 500 ms. Silent servers are replaced as soon as before.
+
+## What the hosts do
+
+One run of 7ac62f6b recorded each machine's CPU times and stalls. It had 139 to 200 elections per 30 s, and 114 to 188 of them were handovers.
+
+- **The hosts hardly stall.** In 30 s, 120 machines had three to six stalls of over 50 ms, and the longest took 129 ms. But a tenth lost 40 to 60% of their CPU time throughout.
+- **Those servers are really slow.** The commits that they coordinated took a mean of 35 to 170 ms, against 7 to 14 on the best machines. Nearly all reports of slowness came from servers that lost over 30%.
+- **Half of the elections are their returns.** Without shards, such a server scores just below the limit. Its probation ends, it gets them back, and it is slow again.
+
+So a probation now lasts while the server's mean score exceeds twice its peers' median by a quarter of the margin of slowness, and for 30 s more. In the simulator, a server that is slow only while it leads causes 8 elections for its
+7 shards in a minute (`TestServerThatStaysSlowerThanItsPeersGetsNoShardBack`). The rule is in the leaders, and not in the server's own degraded state, because that state also stops the balancing of load.
+
+## What remains
+
+One run of fddb71b4, on hosts that lost somewhat less time, had 54 elections in 30 s of plain code, and 36 in 25 s of calls. The goal of none is missed.
+
+| cause | elections | what the logs show |
+|---|--:|---|
+| A slow server hands over | 30 | Its round trip and tick lag added up to about 25 to 50 ms for 450 ms. The tests require a handover within 500 ms at 40 ms. |
+| Its shards return | 43 | The contention moves between hosts, so the probation ends rightly. |
+| A silent server is replaced | 17 | Event loops stalled for 100 to 464 ms, usually with a third as much CPU time or less in the whole process. Nothing tells that from a pause, whose slowest request may take 300 ms. |
+
+Fewer elections on such hosts thus need a longer outage per real fault. What can fall is their cost. One server's stalls of 700 ms in all were followed by 804 link resets, each of which ends the watches' streams.
+By inference from the logs, the others' path trials had overtaken the batches that waited in its connections. The simulator reproduces that, with 20 to 23 resets among 12 servers. A server now ignores trials for 250 ms after
+its own stall, and has none (`TestStallsOfAServerResetNoLink`, four seeds).

@@ -48,7 +48,7 @@ The model has 1.5 million states, and its eight mutations fail. It passed at its
 
 ## Figures
 
-The lag's target is missed. [Performance](../docs/performance.md#standby) has the last runs, in which the machine's cores waited for their host for 5 to 21% of the time. These earlier single runs were on quieter hosts,
+The lag's target is missed. [Earlier figures](earlier-figures.md#a-standby-without-redo-segments) has the last runs, in which the machine's cores waited for their host for 5 to 21% of the time. These earlier single runs were on quieter hosts,
 with five servers on 8 cores as the standby, and 40,000 a second offered:
 
 | primary | objects | txn/s | lag: median, maximum | cores: standby, follower | promotion |
@@ -82,3 +82,68 @@ Next ideas, none measured:
 A sealed standby that had missed its primary's later promotion completed the switch, and reported that it had every transaction. With `--accept-loss` it does not ask the primary, so it cannot know that.
 Such a promotion is now always an unplanned one. A first version also prepared the standby again, to expire its consumers. A second reader found that this could overwrite the metadata of a cluster
 that a concurrent promotion had opened, so a finished preparation stays.
+
+## Four faults that were known from the code
+
+Each now has a test that fails on the earlier code.
+
+| fault | reproduction | fix |
+|---|---|---|
+| A stalled `promote --accept-loss` prepared a serving cluster again, deleted a consumer and restarted the feed. | It had read the layout before a switch, and ran on after the cluster had been fenced and promoted again. Every write did check the ownership, but the command could take that over after the pairing, and then reset the finished preparation. | The takeover reads the layout object in its transaction. A finished preparation is never reset: `--accept-loss` only expires the consumers, in that same transaction. |
+| An earlier lost site was never fenced. | Two unplanned promotions. | A cluster's description has those that it still has to fence, and a promotion takes them over. That replaces the refusal of a switch while a site is unfenced. |
+| A standby that had missed a promotion took too low a term, and counted the ignored fence as confirmed. | An interrupted switch, and a promotion of each cluster while the other is down. | Terms are times. The reply to a fence has the receiver's layout, so the lower term always yields. |
+| A sweep deleted an expired object in a standby. | A sweep that starts after a switch, with the session and the index of before. | Its commits waive the session's maintenance right, so the leaders refuse them. So do a server's commits for changes of indexes, schemas, metadata and consumers, which had the same gap. |
+
+The idempotency collector and the placement never had that right, and time markers are not replicated. The index builder runs in a standby by design, and changes no object.
+
+Reading the code showed a fifth fault. A switch that stalled between its fence and its seal took the stored handover, which could be that of a later, cancelled switch.
+It would have served with that term, beside a primary that nothing fences. A seal now names the handover whose fence it has confirmed.
+
+### Which of two unrelated promotions wins
+
+Without clocks the two cases look alike: the standby was promoted after the primary's return and second loss, or before. So no counter can select the later one.
+
+| option | verdict |
+|---|---|
+| Keep counters, and let the lower term yield | Safe. But a site that was lost for days would return, fence the serving cluster, and take its clients. |
+| Raise the term whenever a reply shows a higher one | Two clusters that both send fences would outbid each other. |
+| Terms are times, and the lower one yields | Chosen. A wrong clock changes only which cluster is fenced. |
+| Also poll every former primary for ever | It would connect two standbys that were both promoted, once their primary runs. But a retired site's addresses would be dialled for ever, and a reused cluster could fence an unrelated one. Not built. |
+
+The model of three clusters has 6.9 million states with four promotions. With three, dropping a cluster's own pending fences went unnoticed.
+
+## Storing ahead of writing
+
+A window was stored only after the previous one was written, and counted only once it was written itself. So the lag was one to two rounds of writes, and rounds grow without bound near the writer's capacity.
+But a promotion has every stored window. The redo log now has several segments, the lag counts those, and one writer merges them by key. The price is the backlog that a promotion must write first.
+
+`bench/standby.sh --fleet large` at 40,000 a second for 16 s, in three alternating runs on a quiet 32-core machine:
+
+| | txn/s | lag: median, s | maximum, s | promotion, s |
+|---|--:|--:|--:|--:|
+| before | 33,500; 40,100; 40,100 | 6.3; 3.5; 2.2 | 9.4; 5.2; 3.4 | 0.3; 0.2; 0.3 |
+| with segments | 36,700; 37,000; 40,000 | 2.1; 2.3; 1.1 | 5.4; 5.9; 4.5 | 2.3; 3.9; 0.2 |
+
+The median improved, and the maximum did not. The primary missed transactions in one run before and two after, for an unknown reason. A round wrote 60,000 to 230,000 objects, at 5 to 12 us each.
+
+I had expected small segments, five a second. They had 40,000 to 120,000 objects, although the applier's mutex was free half the time. So the reader was the limit: four partitions, each with one page in flight.
+It is now the backup's reader, which reads ranges of time in parallel. The writer also no longer encodes each update, or orders its batches. Another three alternating runs, of 20 s:
+
+| | txn/s | lag: median, s | maximum, s | promotion, s | cores: standby, follower |
+|---|--:|--:|--:|--:|--:|
+| before | 37,800; 40,100; 40,000 | 5.4; 3.0; 3.3 | 10.4; 5.6; 5.8 | 0.2; 2.8; 2.1 | 4.0 to 4.1, 1.5 to 1.8 |
+| with all of these | 38,900; 40,000; 40,000 | 1.4; 0.8; 1.1 | 4.5; 1.5; 2.4 | 3.1; 1.1; 1.2 | 4.6 to 5.8, 1.8 to 2.3 |
+
+**The maximum stayed under 2 s in only one run.** Storing a segment now takes 4 to 8 us per object, and runs almost without a pause, so it is the next limit. The lag now ends when a change is stored, and before it ended when the objects were written.
+
+### On separate machines
+
+One run had 30 servers in each cluster, round trips of 2 ms, the large fleet without groups, two indexes, and 35,000 to 37,000 transactions a second. **The lag rose to 21 s in 30 s**, and the promotion took 5.8 s.
+A backup's lag rose to 18 s in a like run, and fell once the load had ended. The servers were half idle, and reading the change log took about 1% of their CPU. So I infer that the shared reader was limited by latency:
+a round of 16 ranges waits for the slowest of 480 requests. It now reads two ranges per server, up to 64, which is not measured.
+
+Next ideas, none measured:
+
+- Start the next range as soon as one has ended, instead of in rounds.
+- Each batch of the writer reads one fence object, so it commits on two shards. A fence per shard would make most batches one log entry.
+- The 3% of the objects that change their group give nearly every batch a round of reads, and further participants.

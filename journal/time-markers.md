@@ -15,6 +15,9 @@ Each fix added a threshold (9 s of lag, 200 sample files, 60 start-up files) and
 Clocks: the first time is one that a majority of the replicas had passed, and the second one that a majority had not. With all answers both are the median. A missing answer counts as either extreme, so it widens the interval.
 Expiry's rule, which reads a missing clock as 0, would have let one slow clock and one dead server of three date a cursor too early.
 
+An independent run then had two fast clocks of five while a third server was down. One marker got a time 90 s ahead, so `--as-of` refused the next 90 s as ambiguous; a clock a year ahead would have blocked a year.
+No marker is committed now while missing answers leave the median uncertain by over 10 s. A smaller error can still make that many seconds ambiguous.
+
 ## Idle clusters
 
 A marker every second would be 86,400 commits a day in an idle cluster, and would raise the lag of every stopped consumer without bound. So a marker is skipped if the previous one is the only change since its cursor.

@@ -21,7 +21,13 @@ seeds without the fix. The planted bug is `batch_merges_builders_entries`.
 
 **A second bug.** With hot duplicates, 6 of 12 seeds never finished the build. A refusal is final only if the transaction's reads are still current one round trip later, and its commit has ended
 the lock by then. After six runs the builder now reads the unique entries, and returns the violation from its function, which is validated under the lock (`TestUniqueBuildOverHotDuplicatesEnds`).
-An application's update that reads such an object has the same problem, which is open (`TestUpdateThatReadsAHotObjectGetsItsUniqueViolation`). Reusing the refusal for a rerun with equal writes would not be exact.
+An application's update that reads such an object had the same problem (`TestUpdateThatReadsAHotObjectGetsItsUniqueViolation`). After one such refusal, its commits under a lock now ask the front end to read
+and validate their unique entries first. A violation is then reported before any Prepare has ended the lock, so the client's validation succeeds. Other commits pay nothing.
+
+| option | why not |
+|---|---|
+| Reuse the refusal for a rerun with equal writes | Not exact, and writes usually depend on the hot object. |
+| The coordinator waits for the other shards' votes, which validate the reads | Not exact after a speculative read: its writer may free the value, and not have reached the entry's shard yet. |
 
 **Existing clusters.** Every unique index from before cluster version 3 has a warning until `index create --replace` has rebuilt it. A restore leaves an impossible index `failed`, and finishes.
 

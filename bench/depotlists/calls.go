@@ -1,169 +1,132 @@
 package main
 
 import (
-	"bufio"
 	"context"
-	"errors"
-	"flag"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
-	"os/exec"
 	"strings"
-	"time"
 
-	connectrpc "connectrpc.com/connect"
-	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/structpb"
 
 	"github.com/dalmoor-freight/qgraph"
 	qgraphv1 "github.com/dalmoor-freight/qgraph/api/v1"
+	"github.com/dalmoor-freight/qgraph/bench/depotlists/functions"
 )
 
-var (
-	httpURL     = flag.String("url", "http://127.0.0.1:7401", "the HTTP address of a server")
-	commandPath = flag.String("command", "qgraph", "the path of the command")
-	sampleCount = flag.Int("samples", 21, "measurements of each call")
-)
+// rangeDepotCount is the number of depots in the range right of timeReadsInRanges, so that few samples repeat a depot.
+const rangeDepotCount = 500
 
-// call is a page, or with sum the totals, of the entries of index whose first field has a value.
-type call struct {
-	name, index, sum     string
-	drawValue            func() string
-	isWatch, isTraversal bool
-}
-
-func (c call) getLimit() int {
-	if c.sum != "" {
-		return 0
+// buildQueryCall returns a page, or with sum the totals, of the entries of index whose first field is value.
+func buildQueryCall(index, value, sum string) call {
+	query := qgraph.Query{Index: index, Equal: []any{value}, Limit: pageSize}
+	if sum != "" {
+		query.Limit = 0
 	}
-	return pageSize
+	request := &qgraphv1.QueryRequest{Index: index, Equal: []*structpb.Value{structpb.NewStringValue(value)}, Limit: uint32(query.Limit)}
+	c := call{
+		path: "query", request: request, query: query,
+		arguments: []string{"scan", "--index", index, "--equal", value, "--limit", fmt.Sprint(query.Limit)},
+		function:  "read-range", functionKey: value, functionArgument: functions.Range{Index: index, Value: value, Sum: sum, Limit: query.Limit},
+		runInGo: runInView(func(tx *qgraph.Tx) (any, error) { return tx.Query(query) }),
+	}
+	if sum != "" {
+		c.path, c.request, c.arguments = "sum", &qgraphv1.SumRequest{Query: request, Field: sum}, append(c.arguments, "--sum", sum)
+		c.runInGo = runInView(func(tx *qgraph.Tx) (any, error) { return tx.Sum(query, sum) })
+	}
+	return c
 }
 
-func (c call) runInGo(ctx context.Context, client *qgraph.Client) error {
-	query := qgraph.Query{Index: c.index, Equal: []any{c.drawValue()}, Limit: c.getLimit()}
-	if !c.isWatch {
-		return client.View(ctx, func(tx *qgraph.Tx) (err error) {
-			if c.sum != "" {
-				_, err = tx.Sum(query, c.sum)
-			} else {
-				_, err = tx.Query(query)
-			}
+func runInView(read func(*qgraph.Tx) (any, error)) func(context.Context, *qgraph.Client) error {
+	return func(ctx context.Context, client *qgraph.Client) error {
+		return client.View(ctx, func(tx *qgraph.Tx) error {
+			_, err := read(tx)
 			return err
 		})
 	}
-	options := qgraph.WatchOptions{Query: &query, Sum: c.sum}
-	if c.isTraversal {
-		options.Traversal = &qgraph.Traversal{Depth: 1}
-	}
-	watcher, err := client.Watch(ctx, options)
-	if err != nil {
-		return err
-	}
-	_, err = watcher.Next(ctx)
-	return errors.Join(err, watcher.Close())
 }
 
-func (c call) buildRequest() (path string, request proto.Message) {
-	query := &qgraphv1.QueryRequest{Index: c.index, Equal: []*structpb.Value{structpb.NewStringValue(c.drawValue())}, Limit: uint32(c.getLimit())}
-	switch {
-	case c.isTraversal:
-		return "watch", &qgraphv1.WatchRequest{Query: query, Traversal: new(qgraphv1.WatchTraversal)}
-	case c.isWatch:
-		return "watch", &qgraphv1.WatchRequest{Query: query, Sum: c.sum}
-	case c.sum != "":
-		return "sum", &qgraphv1.SumRequest{Query: query, Field: c.sum}
+// buildWatchCall returns the first frame of a depot's live page, sum or traversal.
+func buildWatchCall(depot, sum string, isTraversal bool) call {
+	c := buildQueryCall(*indexName, depot, sum)
+	options, request := qgraph.WatchOptions{Query: &c.query, Sum: sum}, &qgraphv1.WatchRequest{Sum: sum}
+	if sumRequest, isSum := c.request.(*qgraphv1.SumRequest); isSum {
+		request.Query = sumRequest.Query
+	} else {
+		request.Query = c.request.(*qgraphv1.QueryRequest)
 	}
-	return "query", query
-}
-
-func (c call) runOverHTTP() error {
-	path, request := c.buildRequest()
-	response, err := http.Post(*httpURL+"/v1/"+path, "application/json", strings.NewReader(protojson.MarshalOptions{}.Format(request)))
-	if err != nil {
-		return err
+	arguments := append([]string{"watch", "--frames=1"}, c.arguments[1:]...)
+	if isTraversal {
+		options.Traversal, request.Traversal, arguments = &qgraph.Traversal{Depth: 1}, new(qgraphv1.WatchTraversal), append(arguments, "--depth=1")
 	}
-	line, _ := bufio.NewReader(response.Body).ReadString('\n') // only a watch has a line break
-	if response.StatusCode != http.StatusOK || strings.HasPrefix(line, `{"error"`) {
-		err = errors.New(line)
-	}
-	return errors.Join(err, response.Body.Close())
-}
-
-func (c call) runOverGRPC(ctx context.Context, client qgraphv1.GraphServiceClient) (err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	switch _, request := c.buildRequest(); request := request.(type) {
-	case *qgraphv1.QueryRequest:
-		_, err = client.Query(ctx, request)
-	case *qgraphv1.SumRequest:
-		_, err = client.Sum(ctx, request)
-	case *qgraphv1.WatchRequest:
-		var stream *connectrpc.ServerStreamForClient[qgraphv1.WatchResponse]
-		if stream, err = client.Watch(ctx, request); err == nil && !stream.Receive() {
-			err = stream.Err()
+	return call{path: "watch", request: request, arguments: arguments, runInGo: func(ctx context.Context, client *qgraph.Client) error {
+		watcher, err := client.Watch(ctx, options)
+		if err != nil {
+			return err
 		}
-	}
-	return err
-}
-
-func (c call) runCommand() error {
-	arguments := []string{"scan", "--address", *addresses, "--index", c.index, "--equal", c.drawValue(), "--limit", fmt.Sprint(c.getLimit())}
-	if c.isWatch {
-		arguments = append(arguments, "--frames=1")
-		arguments[0] = "watch"
-	}
-	if c.sum != "" {
-		arguments = append(arguments, "--sum", c.sum)
-	}
-	if c.isTraversal {
-		arguments = append(arguments, "--depth=1")
-	}
-	return exec.Command(*commandPath, arguments...).Run()
-}
-
-// timeCalls prints a row for each call. A watch is timed until its first frame.
-func timeCalls(ctx context.Context) error {
-	client, err := connect(ctx)
-	if err != nil {
+		defer func() { _ = watcher.Close() }()
+		_, err = watcher.Next(ctx)
 		return err
+	}}
+}
+
+func buildGetCall(key string) call {
+	return call{
+		path: "get", request: &qgraphv1.GetRequest{Keys: []string{key}}, arguments: []string{"get", key},
+		runInGo: runInView(func(tx *qgraph.Tx) (any, error) { return tx.Get(key) }),
 	}
-	transport := &http.Transport{Protocols: new(http.Protocols)}
-	transport.Protocols.SetUnencryptedHTTP2(true)
-	grpcClient := qgraphv1.NewGraphServiceClient(&http.Client{Transport: transport}, *httpURL, connectrpc.WithGRPC())
-	drawDepot := func() string { return formatDepot(rand.IntN(*depotCount)) }
-	drawWord := func() string { return strings.ToUpper(formatCustomer(rand.IntN(*depotCount))) }
-	fmt.Println("| call | Go | HTTP | gRPC | command | function |")
-	for _, c := range []call{
-		{name: "page", index: *indexName, drawValue: drawDepot},
-		{name: "search", index: "words", drawValue: drawWord},
-		{name: "sum", index: *indexName, sum: "weight", drawValue: drawDepot},
-		{name: "live page", index: *indexName, drawValue: drawDepot, isWatch: true},
-		{name: "live sum", index: *indexName, sum: "weight", drawValue: drawDepot, isWatch: true},
-		{name: "live traversal", index: *indexName, drawValue: drawDepot, isWatch: true, isTraversal: true},
-	} {
-		runs := []func() error{func() error { return c.runInGo(ctx, client) }, c.runOverHTTP, func() error { return c.runOverGRPC(ctx, grpcClient) }, c.runCommand}
-		if !c.isWatch {
-			runs = append(runs, func() error {
-				value := c.drawValue()
-				_, err := client.Call(ctx, "read-range", value, fmt.Appendf(nil, `{"Index":%q,"Value":%q,"Sum":%q,"Limit":%d}`, c.index, value, c.sum, c.getLimit()))
-				return err
-			})
-		}
-		fmt.Print("| ", c.name, " |")
-		for _, run := range runs {
-			var durations samples
-			for range *sampleCount {
-				start := time.Now()
-				if err := run(); err != nil {
-					return fmt.Errorf("%s: %w", c.name, err)
-				}
-				durations.addSince(start)
-			}
-			fmt.Print(" ", formatPercentiles(durations.durations), " |")
-		}
-		fmt.Println()
+}
+
+// buildWriteCall returns a write that gives a shipment another position in its depot's list.
+func buildWriteCall(depot, number int, isPatch bool) call {
+	write := functions.Write{Key: formatShipmentKey(depot, number), IsPatch: isPatch}
+	operation, command := new(qgraphv1.Operation), "put"
+	if isPatch {
+		write.Text, command = fmt.Sprintf(`[{"op":"replace","path":"/due","value":%d}]`, rand.Int32()), "patch"
+		operation.Kind = &qgraphv1.Operation_Patch{Patch: &qgraphv1.Patch{Key: write.Key, Content: &qgraphv1.Patch_Text{Text: write.Text}}}
+	} else {
+		value, _ := json.Marshal(shipment{Depot: formatDepot(depot), Due: rand.Int32(), Words: []string{"Steel"}}) // has no value that fails
+		write.Text = string(value)
+		operation.Kind = &qgraphv1.Operation_Put{Put: &qgraphv1.Put{Key: write.Key, Content: &qgraphv1.Put_Value{Value: write.Text}}}
 	}
-	return nil
+	return call{
+		path: "commit", request: &qgraphv1.CommitRequest{Operations: []*qgraphv1.Operation{operation}}, arguments: []string{command, write.Key, write.Text},
+		function: "write", functionKey: write.Key, functionArgument: write,
+		runInGo: func(ctx context.Context, client *qgraph.Client) error { return client.Update(ctx, write.Apply) },
+	}
+}
+
+// listReads returns the rows that a range right on the first depotLimit depots permits.
+func listReads(depotLimit int) []row {
+	drawDepot := func() string { return formatDepot(rand.IntN(depotLimit)) }
+	return []row{
+		{"get", func() call { return buildGetCall(formatShipmentKey(rand.IntN(depotLimit), rand.IntN(*shipmentCount))) }},
+		{"page", func() call { return buildQueryCall(*indexName, drawDepot(), "") }},
+		{"sum", func() call { return buildQueryCall(*indexName, drawDepot(), "weight") }},
+		{"live page", func() call { return buildWatchCall(drawDepot(), "", false) }},
+		{"live sum", func() call { return buildWatchCall(drawDepot(), "weight", false) }},
+		{"live traversal", func() call { return buildWatchCall(drawDepot(), "", true) }},
+	}
+}
+
+func timeReads(ctx context.Context) error {
+	search := row{"search", func() call {
+		return buildQueryCall("words", strings.ToUpper(formatCustomer(rand.IntN(*depotCount))), "")
+	}}
+	return timeRows(ctx, adminRights, *depotCount, append([]row{search}, listReads(*depotCount)...))
+}
+
+func timeReadsInRanges(ctx context.Context) error {
+	depots := make([]string, min(rangeDepotCount, *depotCount))
+	for depot := range depots {
+		depots[depot] = formatDepot(depot)
+	}
+	return timeRows(ctx, buildRangeRights(depots), len(depots), listReads(len(depots)))
+}
+
+func timeWrites(ctx context.Context) error {
+	return timeRows(ctx, adminRights, *depotCount, []row{
+		{"patch", func() call { return buildWriteCall(rand.IntN(*depotCount), rand.IntN(*shipmentCount), true) }},
+		{"put", func() call { return buildWriteCall(rand.IntN(*depotCount), rand.IntN(*shipmentCount), false) }},
+	})
 }

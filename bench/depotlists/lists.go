@@ -19,7 +19,7 @@ import (
 
 var (
 	listCount   = flag.Int("lists", 30_000, "the live lists to open")
-	clientCount = flag.Int("clients", 60, "the clients that share the lists")
+	clientCount = flag.Int("clients", 60, "the clients that share the lists, each with range rights on their depots")
 	writeRate   = flag.Int("rate", 5000, "reassignments per second")
 	duration    = flag.Duration("duration", 10*time.Second, "of the reassignments")
 )
@@ -131,7 +131,15 @@ func timeLists(ctx context.Context) error {
 	const writerCount = 8
 	clients := make([]*qgraph.Client, writerCount+*clientCount)
 	err := runConcurrently(len(clients), func(number int) (err error) {
-		clients[number], err = connect(ctx)
+		rights := adminRights
+		if number >= writerCount {
+			var depots []string
+			for list := number - writerCount; list < max(*listCount, *clientCount); list += *clientCount {
+				depots = append(depots, formatDepot(list%*depotCount))
+			}
+			rights = buildRangeRights(depots)
+		}
+		clients[number], _, err = connect(ctx, rights)
 		return err
 	})
 	if err != nil {
@@ -156,7 +164,7 @@ func timeLists(ctx context.Context) error {
 		query := lists[number].query
 		query.KeysOnly = true
 		var page qgraph.Page
-		err := clients[number%len(clients)].View(ctx, func(tx *qgraph.Tx) (err error) {
+		err := clients[number%writerCount].View(ctx, func(tx *qgraph.Tx) (err error) {
 			page, err = tx.Query(query)
 			return err
 		})

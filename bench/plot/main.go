@@ -3,6 +3,8 @@
 //	plot latency OUTPUT.svg REPORT...   percentiles against throughput, one report per rate
 //	plot scaling OUTPUT.svg REPORT...   throughput against servers, one report per cluster size
 //	plot timeline OUTPUT.svg REPORT     the p99 of each second
+//
+// `plot comparison OUTPUT.svg FILE` draws the p99 against throughput of each idiom, from the file of `compare -json`.
 package main
 
 import (
@@ -24,37 +26,52 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/testing/bench/generator"
 )
 
-var drawers = map[string]func(*plot.Plot, []*bench.Report) error{"latency": drawLatency, "scaling": drawScaling, "timeline": drawTimeline}
+// drawer draws the files at inputPaths on chart.
+type drawer func(chart *plot.Plot, inputPaths []string) error
+
+var drawers = map[string]drawer{
+	"latency":    newReportDrawer(drawLatency),
+	"scaling":    newReportDrawer(drawScaling),
+	"timeline":   newReportDrawer(drawTimeline),
+	"comparison": drawComparison,
+}
 
 func main() {
 	log.SetFlags(0)
 	if len(os.Args) < 4 || drawers[os.Args[1]] == nil {
-		log.Fatal("usage: plot latency|scaling|timeline OUTPUT.svg REPORT.json...")
+		log.Fatal("usage: plot latency|scaling|timeline|comparison OUTPUT.svg INPUT.json...")
 	}
 	if err := writePlot(drawers[os.Args[1]], os.Args[2], os.Args[3:]); err != nil {
 		log.Fatal(err)
 	}
 }
 
-func writePlot(draw func(*plot.Plot, []*bench.Report) error, outputPath string, reportPaths []string) error {
-	var reports []*bench.Report
-	for _, path := range reportPaths {
-		report, err := bench.ReadReport(path)
-		if err != nil {
-			return err
-		}
-		if report.Run == nil {
-			return fmt.Errorf("%s has no run step", path)
-		}
-		reports = append(reports, report)
-	}
+func writePlot(draw drawer, outputPath string, inputPaths []string) error {
 	chart := plot.New()
 	chart.Legend.Top, chart.Legend.Left = true, true
 	chart.Add(plotter.NewGrid())
-	if err := draw(chart, reports); err != nil {
+	if err := draw(chart, inputPaths); err != nil {
 		return err
 	}
 	return chart.Save(18*vg.Centimeter, 10*vg.Centimeter, outputPath)
+}
+
+// newReportDrawer returns a drawer that passes its inputs to draw as reports of `qgraph bench`.
+func newReportDrawer(draw func(*plot.Plot, []*bench.Report) error) drawer {
+	return func(chart *plot.Plot, reportPaths []string) error {
+		var reports []*bench.Report
+		for _, path := range reportPaths {
+			report, err := bench.ReadReport(path)
+			if err != nil {
+				return err
+			}
+			if report.Run == nil {
+				return fmt.Errorf("%s has no run step", path)
+			}
+			reports = append(reports, report)
+		}
+		return draw(chart, reports)
+	}
 }
 
 // appendLatency omits a miss and an empty histogram, which a logarithmic axis cannot show.

@@ -51,6 +51,7 @@ func addCapacityFlags(command *cobra.Command, measure func(options loadbench.Opt
 	flags.IntVar(&options.ClientCount, "clients", options.ClientCount, "clients, each with its own connection and cache")
 	flags.BoolVar(&options.Settle, "settle", false, "first run reassignments until automatic placement has settled")
 	flags.BoolVar(&options.DataSet.HasGroups, "groups", false, "declare each depot's objects as a group")
+	flags.BoolVar(&options.Call, "call", false, "reassign with a deployed function; needs Go and qgraph's source")
 	flags.DurationVar(&options.WarmUp, "warm-up", options.WarmUp, "time under load before each measurement")
 	flags.DurationVar(&options.Duration, "duration", options.Duration, "time of each measurement")
 	profilePath := flags.String("cpu-profile", "", "write a CPU profile of the driver to `FILE`")

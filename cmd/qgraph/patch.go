@@ -25,9 +25,9 @@ func newPatchCommand() *cobra.Command {
 	}
 	expectedVersion := command.Flags().String("if-version", "", "fail unless the object still has `VERSION`, as get --with-version, the status page and the HTTP API show it")
 	getAnnotation := addAnnotationFlag(command)
-	var patch jsonedit.Patch
+	var text []byte
 	command.PreRunE = func(command *cobra.Command, arguments []string) (err error) {
-		text := []byte(arguments[1])
+		text = []byte(arguments[1])
 		if arguments[1] == "-" {
 			if text, err = io.ReadAll(io.LimitReader(command.InOrStdin(), keyspace.MaxWrittenBytes+1)); err != nil {
 				return err
@@ -35,7 +35,7 @@ func newPatchCommand() *cobra.Command {
 				return fmt.Errorf("the patch has over %d bytes", keyspace.MaxWrittenBytes)
 			}
 		}
-		patch, err = jsonedit.ParsePatch(text)
+		_, err = jsonedit.ParsePatch(text)
 		return err
 	}
 	setClientAction(command, func(ctx context.Context, client *qgraph.Client, arguments []string) error {
@@ -47,7 +47,7 @@ func newPatchCommand() *cobra.Command {
 			if version := formatVersion(tx, object); command.Flags().Changed("if-version") && version != *expectedVersion {
 				return fmt.Errorf("%q has version %s, expected %q; nothing was changed", object.Key, version, *expectedVersion)
 			}
-			return txn.ApplyPatch((*txn.Tx)(tx), object.Key, patch)
+			return qgraph.PatchJSON(tx, object.Key, text)
 		}, getAnnotation())
 	})
 	return command

@@ -54,6 +54,7 @@ func (o *clusterOperation) promoteStandby(ctx context.Context, options standby.P
 		return err
 	}
 	defer target.Close()
+	options.StartedAt = time.Now()
 	options.Report = func(message string) { _, _ = fmt.Fprintln(o.progress, message) }
 	layout, err := standby.Promote(ctx, target, options)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,7 +24,9 @@ func newStandbyCommand() *cobra.Command {
 	}
 	connection := addConnectionFlags(command)
 	addSubcommand := func(subcommand *cobra.Command, run func(*cobra.Command, *standby.Cluster) error) {
-		subcommand.Args = cobra.NoArgs
+		if subcommand.Args == nil {
+			subcommand.Args = cobra.NoArgs
+		}
 		subcommand.RunE = func(subcommand *cobra.Command, _ []string) error {
 			target, err := connection.connectCluster(subcommand.Context(), connection.addresses)
 			if err != nil {
@@ -46,17 +49,7 @@ func newStandbyCommand() *cobra.Command {
 		})
 	})
 	addSubcommand(newStandbyLostCommand(connection))
-	addSubcommand(&cobra.Command{
-		Use:   "forget",
-		Short: "Declare that the former primary never returns",
-		Long:  "Declare that the former primary of the cluster at --address never returns. That ends the attempts to fence it, and their alert.",
-	}, func(command *cobra.Command, target *standby.Cluster) error {
-		formerID, err := standby.ForgetFormerPrimary(command.Context(), target)
-		if err == nil {
-			_, err = fmt.Fprintf(command.OutOrStdout(), "forgot cluster %016x; never start its servers with their data again\n", formerID)
-		}
-		return err
-	})
+	addSubcommand(newStandbyForgetCommand())
 	return command
 }
 
@@ -111,6 +104,26 @@ func newStandbyLostCommand(connection *connectionFlags) (*cobra.Command, func(*c
 		p.options.After, p.output = cmp.Or(p.options.After, succession.LastCursor), command.OutOrStdout()
 		return p.printFeed(command.Context(), client)
 	}
+}
+
+func newStandbyForgetCommand() (*cobra.Command, func(*cobra.Command, *standby.Cluster) error) {
+	return &cobra.Command{
+			Use:   "forget [CLUSTER_ID]",
+			Short: "Declare that a former primary never returns",
+			Long: "Declare that a former primary of the cluster at --address never returns. That ends the attempts to fence it, and\n" +
+				"their alert. If `qgraph status` warns of several, name one.",
+			Args: cobra.MaximumNArgs(1),
+		}, func(command *cobra.Command, target *standby.Cluster) error {
+			argument := cmp.Or(command.Flags().Arg(0), "0")
+			formerID, err := strconv.ParseUint(argument, 16, 64)
+			if err != nil {
+				return fmt.Errorf("CLUSTER_ID is %q, expected 16 hexadecimal digits", argument)
+			}
+			if formerID, err = standby.ForgetFormerPrimary(command.Context(), target, formerID); err == nil {
+				_, err = fmt.Fprintf(command.OutOrStdout(), "forgot cluster %016x; never start its servers with their data again\n", formerID)
+			}
+			return err
+		}
 }
 
 // connectCluster fails if addresses lead to several clusters. The caller closes the result.

@@ -18,7 +18,9 @@ func (s *Server) handleAdminRequest(ctx context.Context, request *wire.AdminRequ
 	case request.MergeLayout != nil:
 		return response, s.mergeLayoutDurably(ctx, request.MergeLayout)
 	case request.Fence != nil:
-		return response, s.saveFence(ctx, request.Fence)
+		failure := s.saveFence(ctx, request.Fence)
+		response.Layout = s.GetLayout()
+		return response, failure
 	case request.PrepareVersion != 0:
 		return response, s.prepareVersion(request.PrepareVersion)
 	case request.GetWallTime:

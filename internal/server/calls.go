@@ -48,7 +48,7 @@ func startCallRunner(i *instance) *callRunner {
 	r.budget = callworker.NewBudget(max(i.server.config.MemoryBytes/16, minCallBytes))
 	r.worker = callworker.New(callworker.Config{
 		Runtime: r.session, Replicas: i.node, ShardCount: int(r.session.sessionServer.ShardCount),
-		AcquireFunction: i.server.acquireFunction, StartTask: (&goroutinePool{instance: i}).startTask,
+		AcquireFunction: i.server.acquireFunction, StartTask: i.helpers.callTasks.startTask,
 		Submit: r.session.submitRequest,
 	})
 	i.node.SetCallRunner(r.startCall)
@@ -84,6 +84,8 @@ func (r *callRunner) startCall(request *wire.CallRequest, reply func(*wire.Respo
 // exchangeWithWorker precedes each flush. The worker gets its responses first, so that the answers to its committed
 // calls and the next batch of a hot object leave in this flush.
 func (r *callRunner) exchangeWithWorker() {
+	helpers := r.instance.helpers
+	helpers.callTasks.setDelegated(helpers.canRunCalls() && r.instance.parallelism.shouldUseHelpers())
 	if len(r.session.pending) > 0 {
 		r.isExchanging.Store(true)
 		r.instance.node.FlushClient(r.session.id)

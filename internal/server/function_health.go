@@ -10,17 +10,3 @@ func (i *instance) checkFunctionHealth() {
 		i.node.SetDegraded(isDegraded)
 	}
 }
-
-// logHealth logs each change of the reasons for which the server takes no leadership.
-func (i *instance) logHealth() {
-	current := healthReasons{i.node.IsSlow(), i.node.IsCatchingUp(), i.isDegraded}
-	if current != i.loggedHealth {
-		i.loggedHealth = current
-		delays := i.node.GetHealthDelays()
-		i.server.logger.Info("the server's ability to lead has changed",
-			"is_slow", current.isSlow, "is_catching_up", current.isCatchingUp, "loads_functions", current.loadsFunctions,
-			"nearest_round_trip", delays.NearestRoundTrip, "tick_lag", delays.TickLag, "storage_delay", delays.Storage, "sync_delay", delays.Sync)
-	}
-}
-
-type healthReasons struct{ isSlow, isCatchingUp, loadsFunctions bool }

@@ -29,11 +29,13 @@ const (
 )
 
 // helperPool runs the executors' tasks and the socket writes on goroutines beside the event loop. Each takes the next one that is
-// left, and so does the loop. A helper that is slow to wake therefore delays nothing. One also reads the sockets and starts the syncs.
+// left, and so does the loop. A helper that is slow to wake therefore delays nothing. One also reads the sockets and starts the syncs,
+// and the others run function calls.
 type helperPool struct {
 	poller       *transport.Poller
 	handoffs     *handoffMonitor
 	poll         func() (hasWorked bool)
+	callTasks    *taskQueue
 	helpers      []helper
 	current      atomic.Pointer[taskGroup]
 	origin       time.Time
@@ -44,7 +46,8 @@ type helperPool struct {
 type helper struct {
 	needsWakeup                              atomic.Bool
 	wakeup                                   chan struct{}
-	_                                        cpu.CacheLinePad // the event loop reads needsWakeup for each job
+	resume                                   func(context.Context) // after a call has kept its goroutine
+	_                                        cpu.CacheLinePad      // the event loop reads needsWakeup for each job
 	workingTime, spinningTime, preemptedTime atomic.Int64
 	_                                        cpu.CacheLinePad
 }
@@ -56,18 +59,23 @@ type taskGroup struct {
 	unfinishedCount atomic.Int32
 }
 
-func newHelperPool(poller *transport.Poller, handoffs *handoffMonitor, poll func() bool, threadCount int) *helperPool {
-	p := &helperPool{poller: poller, handoffs: handoffs, poll: poll, origin: time.Now(), helpers: make([]helper, min(max(threadCount-reservedThreadCount, 0), maxHelperCount))}
+func newHelperPool(poller *transport.Poller, handoffs *handoffMonitor, poll func() bool, callTasks *taskQueue, threadCount int) *helperPool {
+	p := &helperPool{poller: poller, handoffs: handoffs, poll: poll, callTasks: callTasks, origin: time.Now(), helpers: make([]helper, min(max(threadCount-reservedThreadCount, 0), maxHelperCount))}
 	for index := range p.helpers {
 		p.helpers[index].wakeup = make(chan struct{}, 1)
+		p.helpers[index].resume = func(ctx context.Context) { p.serveFromJob(ctx, index) }
 	}
 	p.current.Store(new(taskGroup))
 	poller.SetJobHandler(p.wakeHelpers)
+	callTasks.wakeHelpers = p.wakeHelpers
 	return p
 }
 
 // countExecutors gives one to the event loop and one to each helper.
 func (p *helperPool) countExecutors() int { return 1 + len(p.helpers) }
+
+// canRunCalls reports whether there is a helper that does not poll.
+func (p *helperPool) canRunCalls() bool { return len(p.helpers) > 1 }
 
 func (p *helperPool) start(taskCount int, task func(index int)) {
 	group := &taskGroup{task: task, taskCount: taskCount}
@@ -141,27 +149,40 @@ func (p *helperPool) runJob(helperIndex int) bool {
 	return p.poller.RunJob() || hasWorked
 }
 
+// serve returns when ctx ends, or once another goroutine has replaced this one.
 func (p *helperPool) serve(ctx context.Context, helperIndex int) {
-	h := &p.helpers[helperIndex]
-	for {
-		h.needsWakeup.Store(true)
-		if !p.runJob(helperIndex) { // that was added before the store
-			select {
-			case <-h.wakeup:
-			case <-ctx.Done():
-				return
-			}
-		}
-		h.needsWakeup.Store(false)
-		p.runJobsUntilIdle(helperIndex)
+	if p.waitForJob(ctx, helperIndex) {
+		p.serveFromJob(ctx, helperIndex)
 	}
+}
+
+func (p *helperPool) serveFromJob(ctx context.Context, helperIndex int) {
+	for !p.runJobsUntilIdle(ctx, helperIndex) && p.waitForJob(ctx, helperIndex) {
+	}
+}
+
+// waitForJob returns false when ctx ends.
+func (p *helperPool) waitForJob(ctx context.Context, helperIndex int) bool {
+	h := &p.helpers[helperIndex]
+	h.needsWakeup.Store(true)
+	if !p.runJob(helperIndex) && !p.callTasks.hasDelegatedTask() { // that was added before the store
+		select {
+		case <-h.wakeup:
+		case <-ctx.Done():
+		}
+	}
+	h.needsWakeup.Store(false)
+	return ctx.Err() == nil
 }
 
 // runJobsUntilIdle yields its processor only to a goroutine that waits for one. Each yield wakes another thread, which can
 // take the core of an event loop.
-func (p *helperPool) runJobsUntilIdle(helperIndex int) {
+func (p *helperPool) runJobsUntilIdle(ctx context.Context, helperIndex int) (isReplaced bool) {
 	for workedAt := time.Now(); time.Since(workedAt) < helperSpinTimeout; {
-		if p.runJobsFor(helperYieldInterval, helperIndex) {
+		hasWorked, isReplaced := p.runJobsFor(ctx, helperYieldInterval, helperIndex)
+		if isReplaced {
+			return true
+		} else if hasWorked {
 			workedAt = time.Now()
 		}
 		if p.handoffs.isPending() {
@@ -171,15 +192,21 @@ func (p *helperPool) runJobsUntilIdle(helperIndex int) {
 			runtime.Gosched()
 		}
 	}
+	return false
 }
 
 // runJobsFor reports whether there was a job. After interval it returns as soon as there is none.
-func (p *helperPool) runJobsFor(interval time.Duration, helperIndex int) bool {
+func (p *helperPool) runJobsFor(ctx context.Context, interval time.Duration, helperIndex int) (hasWorked, isReplaced bool) {
 	var times helperTimes
-	origin, hasWorked := time.Now(), false
+	h, origin := &p.helpers[helperIndex], time.Now()
 	for now := time.Duration(0); now < interval || hasWorked && now < 10*interval; {
 		start := now
-		if hasWorked = p.runJob(helperIndex); !hasWorked {
+		if hasWorked = p.runJob(helperIndex); !hasWorked && helperIndex != pollingHelperIndex {
+			if hasWorked, isReplaced = p.callTasks.runDelegatedTask(ctx, h.resume); isReplaced {
+				break
+			}
+		}
+		if !hasWorked {
 			transport.YieldCore()
 		}
 		now = time.Since(origin)
@@ -192,11 +219,10 @@ func (p *helperPool) runJobsFor(interval time.Duration, helperIndex int) bool {
 			times.spinning += now - start
 		}
 	}
-	h := &p.helpers[helperIndex]
 	h.workingTime.Add(int64(times.working))
 	h.spinningTime.Add(int64(times.spinning))
 	h.preemptedTime.Add(int64(times.preempted))
-	return times.working > 0
+	return times.working > 0, isReplaced
 }
 
 // ShouldRunInParallel implements node.Environment.

@@ -19,7 +19,7 @@ func TestHelperPoolRunsEachTaskOnceBeforeWaitReturns(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer poller.Close()
-	pool := newHelperPool(poller, new(handoffMonitor), func() bool { return false }, 5)
+	pool := newHelperPool(poller, new(handoffMonitor), func() bool { return false }, newTaskQueue(nil), 5)
 	for index := range pool.helpers {
 		goroutines.Go(func() { pool.serve(ctx, index) })
 	}
@@ -54,7 +54,7 @@ func TestHelperPoolLosesNoWakeup(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer poller.Close()
-	pool := newHelperPool(poller, new(handoffMonitor), func() bool { return false }, reservedThreadCount+1)
+	pool := newHelperPool(poller, new(handoffMonitor), func() bool { return false }, newTaskQueue(nil), reservedThreadCount+1)
 	goroutines.Go(func() { pool.serve(ctx, 0) })
 	for round := range 200 {
 		for start := time.Now(); time.Since(start) < helperSpinTimeout*time.Duration(90+round%40)/100; {

@@ -31,6 +31,9 @@ func (s *session) startIndexRequest(ctx context.Context, request *wire.Request) 
 			"server %s has %d requests about indexes in progress", server.config.Name, maxIndexRequests)})
 		return
 	}
+	if !s.isMaintenance {
+		ctx = txn.WaiveMaintenance(ctx)
+	}
 	go func() {
 		defer server.indexRequestCount.Add(-1)
 		change := request.GetIndexes()

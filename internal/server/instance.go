@@ -68,7 +68,7 @@ type instance struct {
 	syncedSequence uint64
 	pacer          pacer
 	isDegraded     bool // because of lag
-	loggedHealth   healthReasons
+	healthLog
 }
 
 var _ node.Environment = (*instance)(nil)
@@ -88,7 +88,7 @@ func newInstance(ctx context.Context, server *Server) (*instance, error) {
 		}
 	})
 	i.workers = &workerPool{tasks: &i.tasks, handoffs: &i.handoffs, limit: workerCount}
-	i.helpers = newHelperPool(poller, &i.handoffs, i.pollForLoop, runtime.GOMAXPROCS(0))
+	i.helpers = newHelperPool(poller, &i.handoffs, i.pollForLoop, newTaskQueue(i), runtime.GOMAXPROCS(0))
 	i.parallelism = parallelismMonitor{helperCount: len(i.helpers.helpers), readIdleTime: readIdleTime, takeHelperTimes: i.helpers.takeTimes}
 	i.logWriter = newLogWriter(server.metrics, &i.handoffs, poller.Wake)
 	return i, nil

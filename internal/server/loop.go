@@ -161,6 +161,8 @@ func (i *instance) runTick() {
 	i.node.SetReadDelay(i.store.MeasureReadDelay(i.getMonotonicTime()))
 	i.node.Tick()
 	i.logHealth()
+	i.logSilences()
+	i.recordLoopStall()
 	i.isUnhealthySessionServer.Store(i.node.IsUnhealthySessionServer() || i.isDraining.Load())
 	if i.node.IsIdle() {
 		i.pacer.reset()

@@ -156,6 +156,9 @@ func (s *Server) updateMetadataWithin(
 	if err != nil {
 		return nil, err
 	}
+	if !s.GetLayout().IsRestoring() { // the cluster may become a standby before the commit
+		ctx = txn.WaiveMaintenance(ctx)
+	}
 	updated, err := metadata.Update(ctx, connected.Engine, condition, edit)
 	if err := s.metadata.Install(updated); err != nil {
 		return nil, err

@@ -35,8 +35,9 @@ type metrics struct {
 	restoredLogSectors  atomic.Uint64
 	rebuilds            atomic.Uint64
 
-	logSyncs, logSyncMicroseconds   atomic.Uint64
-	logSyncSeconds, lockWaitSeconds prometheus.Histogram
+	loopStalls, loopStallMicroseconds atomic.Uint64
+	logSyncs, logSyncMicroseconds     atomic.Uint64
+	logSyncSeconds, lockWaitSeconds   prometheus.Histogram
 }
 
 func newMetrics() *metrics {
@@ -86,6 +87,8 @@ func (m *metrics) addToStatus(status *wire.NodeStatus) {
 		"queue_refusals":             m.queueRefusals.Load(),
 		"unavailable_refusals":       m.unavailableRefusals.Load(),
 		"loop_iterations":            m.loopIterations.Load(),
+		"loop_stalls":                m.loopStalls.Load(),
+		"loop_stall_microseconds":    m.loopStallMicroseconds.Load(),
 		"restored_log_sectors":       m.restoredLogSectors.Load(),
 		"corruption_rebuilds":        m.rebuilds.Load(),
 	}

@@ -2,10 +2,10 @@ package server
 
 import "time"
 
-// journal/helper-threads.md has the measurements behind these constants.
+// journal/helper-threads.md and journal/call-time.md have the measurements behind these constants.
 const (
 	// Each helper takes a whole core. They start only when an input waits for saturatedIterationTime, and that many cores are idle.
-	saturatedIterationTime = 500 * time.Microsecond
+	saturatedIterationTime = 250 * time.Microsecond
 	spareCores             = 0.5 // beyond those
 	// They shorten the iterations, and go on while they do more than the event loop could absorb, or are nearly half busy.
 	minOffloadedCores, minHelperUtilization = 0.8, 0.45

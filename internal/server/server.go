@@ -1,14 +1,3 @@
-// Package server runs one server: it connects the protocol state machine of package node to sockets,
-// files and the clock.
-//
-// A Server owns what lasts as long as the process: the data directory, the listeners and the
-// counters. Once it has a cluster it runs an instance, which is one incarnation of the node with its
-// store, log, peer connections and sessions. Damage that cannot be confined to some replicas replaces
-// the instance by an empty one.
-//
-// One goroutine, the event loop, owns the node, and reads and writes the sockets unless helpers do. Everything that
-// blocks or takes long is elsewhere: handshakes, large and administrative requests, the log writer
-// and a worker pool for the store.
 package server
 
 import (

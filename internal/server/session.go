@@ -175,7 +175,7 @@ func (s *session) answerLocally(ctx context.Context, request *wire.Request, shar
 		return response
 	}
 	if commit := request.GetCommit(); commit != nil {
-		commit.IsMaintenance = s.isMaintenance
+		commit.IsMaintenance = s.isMaintenance && !commit.WaivesMaintenance
 	}
 	failure := s.checkRequest(request, shardCount)
 	if call := request.GetCall(); call != nil {

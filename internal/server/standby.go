@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,20 +21,22 @@ const (
 	progressTimeout = 2 * time.Second
 )
 
-// runStandbyTasks reads a standby's progress and fences a former primary, while this server leads the shard of the progress.
+// runStandbyTasks reads a standby's progress and fences former primaries, while this server leads the shard of the progress.
 func (s *Server) runStandbyTasks(ctx context.Context) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
-	fencer := new(fencer)
+	fencers := map[uint64]*fencer{} // by the ID of the former primary
 	for ; ctx.Err() == nil; sleepUnlessCancelled(ctx, standbyTaskInterval) {
 		layout := s.GetLayout()
 		role := layout.ClusterRole
 		isLeader := role != nil && s.IsLeader(keyspace.FindShard(keyspace.StandbyProgressKey, uint32(len(layout.Shards))))
-		if succession := role.GetSuccession(); isLeader && succession.GetFormer() != nil && !succession.IsFenced {
-			if fencer.fence.GetTerm() != role.Term {
-				fencer = newFencer(s, succession.Former, layout.DescribeAsRemote())
+		for _, former := range role.GetSuccession().ListUnfenced() {
+			if previous := fencers[former.Id]; previous == nil || previous.fence.Term != role.Term {
+				fencers[former.Id] = newFencer(s, former, layout.DescribeAsRemote())
 			}
-			fencer.startRequests(ctx, &requests)
+			if isLeader {
+				fencers[former.Id].startRequests(ctx, &requests)
+			}
 		}
 		if isLeader && layout.IsStandby() {
 			s.updateStandbyProgress(ctx, role.Pairing.Id)
@@ -66,10 +69,9 @@ func (s *Server) updateStandbyProgress(ctx context.Context, pairingID uint64) {
 
 func (s *Server) addClusterRoleToStatus(status *wire.NodeStatus) {
 	layout := s.GetLayout()
-	succession := layout.GetClusterRole().GetSuccession()
 	for name, isTrue := range map[string]bool{
 		"standby": layout.IsStandby(), "fenced": layout.IsFenced(), "writes_paused": layout.IsFrozen() && !layout.IsFenced(),
-		"former_primary_unfenced": succession.GetFormer() != nil && !succession.IsFenced,
+		"former_primary_unfenced": len(layout.GetClusterRole().GetSuccession().ListUnfenced()) > 0,
 	} {
 		if status.Gauges[name] = 0; isTrue {
 			status.Gauges[name] = 1
@@ -114,8 +116,8 @@ func (f *fencer) startRequests(ctx context.Context, requests *sync.WaitGroup) {
 	if unconfirmedCount <= f.former.FaultTolerance {
 		ctx, cancel := context.WithTimeout(ctx, fenceTimeout)
 		defer cancel()
-		if f.server.controller.Load().ConfirmFence(ctx, f.fence.Term) == nil {
-			f.server.logger.Info("the former primary is fenced", "term", f.fence.Term)
+		if f.server.controller.Load().ConfirmFence(ctx, f.former.Id, f.fence.Term) == nil {
+			f.server.logger.Info("the former primary has saved the fence", "cluster", fmt.Sprintf("%016x", f.former.Id), "term", f.fence.Term)
 		}
 	}
 }
@@ -126,8 +128,28 @@ func (f *fencer) sendFence(ctx context.Context, address string) bool {
 	defer cancel()
 	options := f.server.getPeerOptions()
 	options.ClusterID = f.former.Id
-	_, err := transport.CallAdmin(ctx, address, "", options, &wire.AdminRequest{Fence: f.fence})
-	return err == nil || errors.Is(err, transport.ErrWrongCluster)
+	response, err := transport.CallAdmin(ctx, address, "", options, &wire.AdminRequest{Fence: f.fence})
+	if err != nil {
+		return errors.Is(err, transport.ErrWrongCluster)
+	}
+	return f.yieldToRival(ctx, response.Layout)
+}
+
+// yieldToRival fences this cluster if the former primary's layout shows another promotion whose term is not lower (R3).
+// It reports false if that fails.
+func (f *fencer) yieldToRival(ctx context.Context, layout *wire.Layout) bool {
+	if layout == nil {
+		return true
+	}
+	rival := wire.SelectHigherFence(layout.DescribeAsRemote(), layout.Fence).CloneVT()
+	if rival.Id == f.fence.Id || rival.Term < f.fence.Term {
+		return true
+	}
+	rival.Term = max(rival.Term, f.fence.Term+1)
+	if local := f.server.GetLayout(); !local.RefusesApplications() && local.ClusterRole.GetTerm() < rival.Term {
+		f.server.logger.Warn("another cluster has been promoted with a term that is not lower, so this one is fenced", "cluster", fmt.Sprintf("%016x", rival.Id))
+	}
+	return f.server.saveFence(ctx, rival) == nil
 }
 
 // saveFence handles AdminRequest.fence. It needs no quorum.

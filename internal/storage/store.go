@@ -1,4 +1,3 @@
-// Package storage keeps a server's objects: a write-back cache over an ordered key-value store.
 package storage
 
 import (

@@ -1,5 +1,5 @@
 // Command membership model-checks one shard's log, rejoin, cold and clean restart and membership change
-// (design rules S1 and S11 to S13). protocol.go, inheritance.go and position.go hold the rules,
+// (rules S1 and S11 to S13). protocol.go, inheritance.go and position.go hold the rules,
 // faults.go the faults and the bound on them, and properties.go what is checked.
 //
 //	go test .                                    a short run of everything

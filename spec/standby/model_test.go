@@ -42,3 +42,27 @@ func TestMutationsAreDetected(t *testing.T) {
 		})
 	}
 }
+
+// checkMutations expects each mutation to cause its violation, which is nil for NoMutation.
+func checkMutations[S comparable](t *testing.T, newModel func(Mutation) explore.Model[S], expected map[Mutation]error) {
+	for mutation, violation := range expected {
+		stateCount, err := explore.CheckModel(newModel(mutation))
+		if !errors.Is(err, violation) {
+			t.Errorf("with mutation %d, the result after %d states is %v, expected %v", mutation, stateCount, err, violation)
+		}
+		t.Logf("mutation %d, %d states: %v", mutation, stateCount, err)
+	}
+}
+
+func TestTermsOfThreeClusters(t *testing.T) {
+	checkMutations(t, func(mutation Mutation) explore.Model[termState] { return &termModel{mutation} }, map[Mutation]error{
+		NoMutation: nil, PrimarysFencesAreDropped: ErrReplacedServes, OwnFencesAreDropped: ErrReplacedServes,
+		TermIgnoresClock: ErrLastFenced, ReplyIsIgnored: ErrRivalsServe,
+	})
+}
+
+func TestStalledWriters(t *testing.T) {
+	checkMutations(t, func(mutation Mutation) explore.Model[writerState] { return &writerModel{mutation} }, map[Mutation]error{
+		NoMutation: nil, PreparationIgnoresOwner: ErrLatePreparation, PreparationRepeats: ErrUnprepared, SweepIsMaintenance: ErrStandbySwept,
+	})
+}

@@ -3,7 +3,7 @@
 //
 // A history is a sequence of commits. Each cluster has a layout, and one leader that learns of the layout late. Several
 // runs of `qgraph cluster promote` overlap, and each may stall for ever after any step. The model has no partly
-// applied changes, consumers or third cluster.
+// applied changes, consumers or third cluster. termModel has the fences of three clusters, and writerModel the preparation.
 package standby
 
 import (

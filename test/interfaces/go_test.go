@@ -13,7 +13,7 @@ var errOwn = errors.New("the function's own error")
 
 var goErrorNames = map[error]string{
 	nil: "", errOwn: "own", qgraph.ErrNotFound: "not_found", qgraph.ErrBound: "bound", qgraph.ErrInvalid: "invalid",
-	qgraph.ErrTooLarge: "too_large", qgraph.ErrReadOnly: "read_only",
+	qgraph.ErrTooLarge: "too_large", qgraph.ErrReadOnly: "read_only", qgraph.ErrPatchFailed: "patch_failed",
 }
 
 func getGoErrorName(err error) string {
@@ -115,6 +115,8 @@ func runGoStep(tx *qgraph.Tx, s step, outputs *[]output) (output, error) {
 	case "modifyJson":
 		setMember := func(value *map[string]any) error { (*value)[s.Counter] = s.Delta; return nil }
 		return output{}, qgraph.ModifyJSON(tx, s.Key, setMember)
+	case "patchJson":
+		return output{}, qgraph.PatchJSON(tx, s.Key, s.Value)
 	case "nest":
 		return output{}, tx.Nest(func(nested *qgraph.Tx) error { return runGoSteps(nested, s.Steps, outputs) })
 	}

@@ -14,6 +14,7 @@ import (
 
 var httpErrorNames = map[connect.Code]string{
 	connect.CodeNotFound: "not_found", connect.CodeFailedPrecondition: "bound", connect.CodeInvalidArgument: "invalid",
+	connect.CodeAborted: "patch_failed",
 }
 
 func newHTTPInterpreter(url string) interpreter {
@@ -93,6 +94,8 @@ func buildOperation(s step) *qgraphv1.Operation {
 	case "put":
 		content := &qgraphv1.Put_ValueBytes{ValueBytes: s.Value}
 		operation.Kind = &qgraphv1.Operation_Put{Put: &qgraphv1.Put{Key: s.Key, Content: content, Refs: refs}}
+	case "patchJson":
+		operation.Kind = &qgraphv1.Operation_Patch{Patch: &qgraphv1.Patch{Key: s.Key, Content: &qgraphv1.Patch_Text{Text: string(s.Value)}}}
 	case "delete":
 		operation.Kind = &qgraphv1.Operation_Delete{Delete: &qgraphv1.Delete{Key: s.Key}}
 	case "add":

@@ -51,6 +51,17 @@ func TestInterfacesAgree(t *testing.T) {
 	}
 }
 
+func TestPatchesAgree(t *testing.T) {
+	local := clustertest.Start(t, devcluster.Config{ServerCount: 3, FaultTolerance: 1, ShardCount: 2})
+	interpreters := []interpreter{newHTTPInterpreter(local.GetURL(0)), startGoInterpreter(t, local.GetAddresses())}
+	if *usesTypeScript {
+		interpreters = append(interpreters, startTypeScriptInterpreter(t, local.GetURL(0)))
+	}
+	for seed := range *seedCount / 4 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { comparePatches(t, seed, interpreters) })
+	}
+}
+
 // runSeeds starts a parallel subtest that calls test for each seed in turn.
 func runSeeds(t *testing.T, name string, test func(t *testing.T, seed uint64)) {
 	t.Run(name, func(t *testing.T) {

@@ -9,12 +9,10 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/dalmoor-freight/qgraph"
-	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/client/session"
 	"github.com/dalmoor-freight/qgraph/internal/client/status"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
-	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
 )
 
 // killPromotionAfterSeal leaves the standby sealed by a planned switch, and its primary fenced.
@@ -116,39 +114,6 @@ func TestClientWithoutAnyRequestMovesAfterASwitch(t *testing.T) {
 			return err
 		})
 	})
-}
-
-func TestSwitchDoesNotAbandonTheFenceOfAnEarlierPrimary(t *testing.T) {
-	north, south, _ := startPair(t)
-	north.forEachServer(north.Kill)
-	south.expectSuccess("cluster", "promote", "--accept-loss")
-	east := site{clustertest.Start(t, devcluster.Config{ServerCount: serverCount, FaultTolerance: 1, ShardCount: 3}), t}
-	east.expectSuccess("standby", "init", "--primary", south.joinAddresses())
-	east.startCommand("standby", "follow")
-	east.waitUntilCurrent()
-	east.expectFailure("is not fenced yet", "cluster", "promote")
-	south.expectSuccess("standby", "forget")
-	east.expectSuccess("cluster", "promote")
-	east.expectValue("key", "first")
-}
-
-func TestSwitchBackDoesNotAbandonTheStandbysOwnFence(t *testing.T) {
-	north, south, _ := startPair(t)
-	north.forEachServer(north.Kill)
-	south.expectSuccess("cluster", "promote", "--accept-loss")
-	east := site{clustertest.Start(t, devcluster.Config{ServerCount: serverCount, FaultTolerance: 1, ShardCount: 3}), t}
-	east.expectSuccess("standby", "init", "--primary", south.joinAddresses())
-	east.startCommand("standby", "follow")
-	east.waitUntilCurrent()
-	east.expectSuccess("cluster", "promote", "--accept-loss")
-	east.waitForRole("a confirmed fence", func(role status.ClusterRole) bool { return role.Former.IsFenced })
-	south.waitForRole("a fenced cluster", func(role status.ClusterRole) bool { return role.Name == status.RoleFenced })
-	south.expectSuccess("standby", "init", "--discard-data", "--primary", east.joinAddresses())
-	south.waitUntilCurrent()
-	south.expectFailure("is not fenced yet", "cluster", "promote")
-	south.expectSuccess("standby", "forget")
-	south.expectSuccess("cluster", "promote")
-	south.expectValue("key", "first")
 }
 
 // The standby is down during the primary's second promotion, so it has not received that fence.

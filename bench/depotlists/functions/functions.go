@@ -1,4 +1,4 @@
-// Package functions has the function that depotlists times.
+// Package functions has the functions that depotlists times.
 package functions
 
 import (
@@ -12,7 +12,24 @@ type Range struct {
 	Limit             int
 }
 
-func init() { function.RegisterJSON("read-range", readRange) }
+// Write has the new value of the object at Key or, with IsPatch, a JSON Patch.
+type Write struct {
+	Key, Text string
+	IsPatch   bool
+}
+
+func init() {
+	function.RegisterJSON("read-range", readRange)
+	function.RegisterJSON("write", func(tx *qgraph.Tx, w Write) (bool, error) { return true, w.Apply(tx) })
+}
+
+// Apply writes w in tx.
+func (w Write) Apply(tx *qgraph.Tx) error {
+	if w.IsPatch {
+		return qgraph.PatchJSON(tx, w.Key, []byte(w.Text))
+	}
+	return tx.Put(w.Key, []byte(w.Text))
+}
 
 // readRange returns the sum of r, if it has one, and otherwise the keys of its page.
 func readRange(tx *qgraph.Tx, r Range) ([]string, error) {

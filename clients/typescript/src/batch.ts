@@ -78,7 +78,7 @@ export class Member {
     if (batch.outcome === "committed") return;
     const attempt = this.leave();
     if (attempt) throw new PendingError(attempt, batch.pendingCause);
-    if (batch.outcome === "failed") this.locker.runsAlone = true; // M3
+    if (batch.outcome === "failed") this.locker.runsAlone = true; // after any failure but a conflict, members run alone (M3)
     if (batch.outcome === "conflicted") {
       requester.conflictCount++;
       requester.refusals = batch.reads.state.requester.refusals;

@@ -5,6 +5,7 @@ export type ErrorCode =
   | "not_found"
   | "bound"
   | "unique_violation"
+  | "patch_failed"
   | "unavailable"
   | "overloaded"
   | "too_large"

@@ -3,6 +3,7 @@ import { BoundError, leftBatchSignal, QGraphError, waitSignal } from "./errors.j
 import { encodeJson, modifyJsonText } from "./json.js";
 import { checkCount, checkKey, checkName, checkPrefix, checkText, compareKeys, findPrefixEnd, findShard, isMovable, isSystemKey, limits, quote } from "./keyspace.js";
 import { decodeItem, encodeContent, GraphObject, newNotFoundError, type Ref } from "./object.js";
+import { applyPatch, parsePatch, type PatchOperation } from "./patch.js";
 import { decodeTotals, encodeQuery, encodeSum, type Page, type Query, type Totals } from "./query.js";
 import type { ReadSet } from "./reads.js";
 import type { Run } from "./run.js";
@@ -183,6 +184,26 @@ export class TransactionHandle implements Transaction {
         throw new QGraphError("invalid", `the function of modifyJson has written or deleted the value of its own key ${quote(key)}`);
       };
       this.#modify(key, update);
+    });
+  }
+
+  async patchJson(key: string, patch: readonly PatchOperation[] | string): Promise<void> {
+    let operations: ReturnType<typeof parsePatch>;
+    try {
+      operations = parsePatch(patch);
+    } catch (error) {
+      return this.#modify(key, () => {
+        throw error;
+      });
+    }
+    this.#checkRead(() => checkKey(key));
+    return this.#scope.trackRead(async () => {
+      await this.#run.read(1, () => this.#loadStored([key], [this.#writes.getChange(key)]));
+      this.#scope.checkUsable();
+      // No await follows, so concurrent patches of one key each see the previous one's result.
+      const object = this.#buildObject(key);
+      const text = applyPatch(operations, object);
+      this.#modify(key, (change) => withContent(key, change, text, object.refs));
     });
   }
 

@@ -6,6 +6,7 @@ export { BoundError, type ErrorCode, FunctionError, hasCode, PendingError, QGrap
 export type { Index, IndexStatus } from "./indexes.js";
 export { GraphObject, type Ref } from "./object.js";
 export type { ClientOptions, IdempotentOptions, Stats, TlsOptions, TransactionOptions } from "./options.js";
+export type { PatchOperation } from "./patch.js";
 export type { Page, Query, QueryValue, Totals } from "./query.js";
 export type { SchemaList, SchemaOptions, SchemaStatus, SchemaViolation } from "./schemas.js";
 export type { ReadTransaction, ScanOptions, Transaction, TraverseOptions } from "./transaction.js";

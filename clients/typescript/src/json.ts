@@ -8,7 +8,7 @@ interface SourceNode {
   readonly children?: Map<string, SourceNode>;
 }
 
-const tokenPattern = /"[^"\\]*(?:\\.[^"\\]*)*"|[[\]{}]|[^\s,:[\]{}"]+/g;
+export const tokenPattern = /"[^"\\]*(?:\\.[^"\\]*)*"|[[\]{}]|[^\s,:[\]{}"]+/g;
 
 function isContainer(value: unknown): value is object {
   const { isRawJSON } = JSON as { isRawJSON?: (value: unknown) => boolean }; // since Node.js 21

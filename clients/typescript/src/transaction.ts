@@ -1,4 +1,5 @@
 import type { GraphObject, Ref } from "./object.js";
+import type { PatchOperation } from "./patch.js";
 import type { Page, Query, Totals } from "./query.js";
 import type { Bounds } from "./writes.js";
 
@@ -53,6 +54,11 @@ export interface Transaction extends ReadTransaction {
    * references, and the digits of numbers. An integer that is not a safe `number` is a `bigint`.
    */
   modifyJson<T = unknown>(key: string, modify: (value: T) => T | void): Promise<void>;
+  /**
+   * Applies a JSON Patch (RFC 6902), or its text, to an object's value. It keeps the references, and the text of all else.
+   * It throws "patch_failed", and writes nothing, if a test fails, a path is absent or the value is not JSON.
+   */
+  patchJson(key: string, patch: readonly PatchOperation[] | string): Promise<void>;
   /** Removes an object and its counters. */
   delete(key: string): void;
   /** Changes a counter without reading it. `update` throws "bound" if the result is outside bounds. */

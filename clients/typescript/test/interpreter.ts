@@ -77,6 +77,8 @@ async function runStep(tx: Transaction, step: Step, outputs: Output[]): Promise<
       return tx.setGroup(key, step.group);
     case "modifyJson":
       return tx.modifyJson<Record<string, unknown>>(key, (value) => void (value[counter] = BigInt(step.delta)));
+    case "patchJson":
+      return tx.patchJson(key, Buffer.from(step.value ?? "", "base64").toString());
     case "nest":
       return tx.nest((nested) => runSteps(nested, step.steps ?? [], outputs));
   }

@@ -93,6 +93,19 @@ test("traverse follows labels, cycles and edited references", async () => {
   assert.deepEqual(listKeys(await client.view((tx) => tx.traverse(["g/1"], { depth: 2 }))), ["g/1", "g/2", "g/3"]);
 });
 
+test("patchJson keeps references and digits, and writes nothing if it fails", async () => {
+  const refs = [{ label: "next", key: "other" }];
+  await client.update((tx) => tx.put("patched", `{"price":1.10,"list":[]}`, refs));
+  await client.update(async (tx) => {
+    await assert.rejects(tx.patchJson("patched", [{ op: "remove", path: "/price" }, { op: "test", path: "/list", value: 1 }]), { code: "patch_failed" });
+    await assert.rejects(tx.patchJson("absent", []), { code: "not_found" });
+    await Promise.all([1n << 60n, 2].map((value) => tx.patchJson("patched", [{ op: "add", path: "/list/-", value }])));
+  });
+  await assert.rejects(client.update((tx) => tx.patchJson("patched", "{}").catch(() => tx.delete("patched"))), { code: "invalid" });
+  const object = await other.view((tx) => tx.get("patched"));
+  assert.deepEqual([object.text(), object.refs], [`{"price":1.10,"list":[1152921504606846976,2]}`, refs]);
+});
+
 test("errors and limits prevent the commit", async () => {
   const own = new Error("the function's own");
   await assert.rejects(client.update((tx) => (tx.put("never", ""), Promise.reject(own))), own);

@@ -33,7 +33,7 @@ type copier struct {
 
 func (w *Writer) newCopier(position string) *copier {
 	return &copier{
-		archive: w.Archive, reader: rangeReader{feed: w.feed, rangeBytes: cmp.Or(w.RangeBytes, defaultRangeBytes)},
+		archive: w.Archive, reader: rangeReader{feed: w.feed, rangeBytes: cmp.Or(w.RangeBytes, defaultRangeBytes), serverCount: w.serverCount},
 		fileBytes: cmp.Or(w.RangeBytes, defaultRangeBytes) * (changeFileBytes / defaultRangeBytes),
 		position:  position, readPosition: position, writtenAt: time.Now(),
 	}

@@ -14,8 +14,11 @@ import (
 )
 
 const (
-	// maxRangeCount ranges are read at once.
-	maxRangeCount = 16
+	// A round waits for the slowest server, which takes longer in a larger cluster. So it reads rangesPerServer ranges
+	// at once for each server, within these limits.
+	rangesPerServer = 2
+	minRangeCount   = 16
+	maxRangeCount   = 64
 	// defaultRangeBytes is the expected size of a range. Its read stops at maxRangeGrowth times as much.
 	defaultRangeBytes = 2 << 20
 	maxRangeGrowth    = 4
@@ -26,8 +29,8 @@ var errRangeIsFull = errors.New("the range has too many bytes")
 // rangeReader reads consecutive ranges of commit times in parallel. Each is merged by another server, and together they are
 // the feed in its order.
 type rangeReader struct {
-	feed       changefeed.Client
-	rangeBytes int
+	feed                    changefeed.Client
+	rangeBytes, serverCount int
 	// rangeDuration is the commit time that the last rangeBytes took, or 0 if the last round had fewer.
 	rangeDuration committime.Time
 }
@@ -52,6 +55,24 @@ type feedRange struct {
 	transactions []sizedTransaction
 	markers      []cut
 	byteCount    int
+	latest       string // of readRound: the end of the feed at an instant during the call
+}
+
+// FeedReader reads a cluster's complete feed as a continuous backup does. It is not safe for concurrent use.
+type FeedReader struct{ ranges rangeReader }
+
+// NewFeedReader returns a FeedReader of a cluster with serverCount servers.
+func NewFeedReader(feed changefeed.Client, serverCount int) *FeedReader {
+	return &FeedReader{rangeReader{feed: feed, rangeBytes: defaultRangeBytes, serverCount: serverCount}}
+}
+
+// ReadNext returns the transactions after position through end. Every commit that was acknowledged before the call precedes latest.
+func (r *FeedReader) ReadNext(ctx context.Context, position string) (transactions []*wire.FeedTransaction, end, latest string, _ error) {
+	read, _, err := r.ranges.readRound(ctx, position)
+	for _, sized := range read.transactions {
+		transactions = append(transactions, sized.FeedTransaction)
+	}
+	return transactions, read.end, read.latest, err
 }
 
 // readRound returns the next part of the feed after position. hasMore is set unless that has every commit that was
@@ -65,7 +86,7 @@ func (r *rangeReader) readRound(ctx context.Context, position string) (_ feedRan
 		err = fmt.Errorf("the archive ends at the cursor %s, which is ahead of the cluster's latest, %s", position, latest.Cursor)
 	}
 	if err != nil || latest.Cursor == position {
-		return feedRange{end: position}, false, err
+		return feedRange{end: position, latest: position}, false, err
 	}
 	bounds := r.splitRange(position, latest.Cursor)
 	ranges, errs := make([]feedRange, len(bounds)-1), make([]error, len(bounds)-1)
@@ -74,10 +95,10 @@ func (r *rangeReader) readRound(ctx context.Context, position string) (_ feedRan
 		reads.Go(func() { ranges[index], errs[index] = r.readRange(ctx, bounds[index], bounds[index+1]) })
 	}
 	reads.Wait()
-	joined := feedRange{end: position}
+	joined := feedRange{end: position, latest: latest.Cursor}
 	for index := 0; index < len(ranges) && joined.end == bounds[index]; index++ {
 		next := ranges[index]
-		joined = feedRange{next.end, append(joined.transactions, next.transactions...), append(joined.markers, next.markers...), joined.byteCount + next.byteCount}
+		joined = feedRange{next.end, append(joined.transactions, next.transactions...), append(joined.markers, next.markers...), joined.byteCount + next.byteCount, joined.latest}
 	}
 	if joined.end == position { // otherwise the next round meets the error again
 		return joined, true, errs[0]
@@ -89,12 +110,12 @@ func (r *rangeReader) readRound(ctx context.Context, position string) (_ feedRan
 // splitRange returns the ascending bounds of up to maxRangeCount ranges. The first is after, and the last at most through.
 func (r *rangeReader) splitRange(after, through string) []string {
 	start, end := getCommitTime(after), getCommitTime(through)
-	bounds := []string{after}
+	bounds, rangeCount := []string{after}, min(max(rangesPerServer*r.serverCount, minRangeCount), maxRangeCount)
 	if r.rangeDuration == 0 {
 		return append(bounds, through)
 	}
 	for next := start + r.rangeDuration; next+r.rangeDuration/2 < end; next += r.rangeDuration {
-		if bounds = append(bounds, feedcursor.NewAfter(committime.RoundUp(next)).Format(getClusterID(after))); len(bounds) > maxRangeCount {
+		if bounds = append(bounds, feedcursor.NewAfter(committime.RoundUp(next)).Format(getClusterID(after))); len(bounds) > rangeCount {
 			return bounds
 		}
 	}

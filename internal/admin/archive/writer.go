@@ -45,6 +45,7 @@ type Writer struct {
 	Report func(message string)
 
 	feed         changefeed.Client
+	serverCount  int // at the start
 	clusterID    uint64
 	consumerFile file
 	coverage     sharedCoverage
@@ -93,6 +94,7 @@ func (w *Writer) Run(ctx context.Context) error {
 func (w *Writer) start(ctx context.Context) (lastFull file, _ error) {
 	w.feed, w.fullRequests, w.publishRequests = changefeed.Client{Runtime: w.Session}, make(chan struct{}, 1), make(chan struct{}, 1)
 	layout, err := backup.FetchSupportedLayout(ctx, w.Session)
+	w.serverCount = len(layout.GetServers())
 	if err != nil {
 		return lastFull, err
 	}

@@ -75,8 +75,8 @@ type queuedObject struct {
 	sizeBytes int32  // with the overheads
 	shard     uint32 // whose leader gets a batch that starts with the object
 	kind      rowKind
-	// isUpdate expects the object on shard, and gives it exactly its placement, if it has one and hasPlacement is not set.
-	isUpdate, hasPlacement bool
+	// update, unless it is nil, replaces encoded. Its object is expected on shard, and gets exactly its placement.
+	update *Update
 }
 
 func sumObjectSizes(objects []queuedObject) (sizeBytes int) {
@@ -88,8 +88,13 @@ func sumObjectSizes(objects []queuedObject) (sizeBytes int) {
 
 // write gets the group that the earlier objects of tx have set for each key in groupChanges, and updates it.
 func (o queuedObject) write(tx *txn.Tx, groupChanges map[string]*wire.GroupChange, setsAutomaticGroup bool) error {
-	var object wire.SnapshotObject
-	err := object.UnmarshalVTUnsafe(o.encoded)
+	var err error
+	object := new(wire.SnapshotObject)
+	if o.update != nil {
+		object = o.update.SnapshotObject
+	} else {
+		err = object.UnmarshalVTUnsafe(o.encoded)
+	}
 	if o.kind == rowDelete {
 		if keyspace.IsMovable(object.Key) { // a later Put of tx would keep the stored group
 			groupChanges[object.Key] = &wire.GroupChange{Key: object.Key, IsDeclared: true}
@@ -106,8 +111,8 @@ func (o queuedObject) write(tx *txn.Tx, groupChanges map[string]*wire.GroupChang
 		err = cmp.Or(err, tx.Add(object.Key, counter.Name, counter.Value))
 	}
 	// An automatic group replaces none that the object has, or that an earlier row has set or removed.
-	if placement := object.Placement; o.isUpdate && placement != nil {
-		if txn.ExpectLocation(tx, object.Key, o.shard); !o.hasPlacement {
+	if placement := object.Placement; o.update != nil && placement != nil {
+		if txn.ExpectLocation(tx, object.Key, o.shard); !o.update.HasPlacement {
 			groupChanges[object.Key] = &wire.GroupChange{Key: object.Key, Group: placement.Group, IsDeclared: placement.IsDeclared, IsExact: true}
 		}
 	} else if placement.GetGroup() != 0 && (placement.IsDeclared || setsAutomaticGroup && groupChanges[object.Key] == nil) {
@@ -180,11 +185,11 @@ func newLoader(ctx context.Context, engine *txn.Engine, shardCount uint32, optio
 		for _, objects := range batches {
 			l.unfinished.Go(func() error {
 				defer emitted.Done()
-				if previous != nil {
+				if previous != nil && objects[0].update == nil { // updates repeat no key
 					previous.Wait()
 				}
 				// A batch follows the deferred ones of its block, because it may repeat their keys.
-				if !objects[0].isUpdate && l.deferred.hasBlock(blockIndex) {
+				if objects[0].update == nil && l.deferred.hasBlock(blockIndex) {
 					l.deferred.add(blockIndex, objects, nil)
 					return nil
 				}
@@ -270,14 +275,20 @@ func (l *Loader) AddBackedUp(objects []*wire.SnapshotObject) error {
 // GetError returns the error of any batch so far.
 func (l *Loader) GetError() error { return context.Cause(l.ctx) }
 
-// encodeRow expects object on the shard of its group, or else on its directory shard.
 func (l *Loader) encodeRow(object *wire.SnapshotObject, kind rowKind) queuedObject {
-	row := queuedObject{encoded: wire.Encode(object), kind: kind, shard: keyspace.FindShard(object.Key, l.shardCount)}
+	row := l.describeRow(object, kind)
+	row.encoded = wire.Encode(object)
+	return row
+}
+
+// describeRow expects object on the shard of its group, or else on its directory shard.
+func (l *Loader) describeRow(object *wire.SnapshotObject, kind rowKind) queuedObject {
+	row := queuedObject{kind: kind, shard: keyspace.FindShard(object.Key, l.shardCount)}
 	if group := object.Placement.GetGroup(); group != 0 {
 		row.shard = keyspace.FindGroupShard(group, l.shardCount)
 	}
 	// A transaction's size counts the key once per counter.
-	row.sizeBytes = int32(objectOverheadBytes + len(row.encoded) + len(object.Counters)*len(object.Key) + max(len(object.Counters)-1, 0)*counterOverheadBytes)
+	row.sizeBytes = int32(objectOverheadBytes + object.SizeVT() + len(object.Counters)*len(object.Key) + max(len(object.Counters)-1, 0)*counterOverheadBytes)
 	return row
 }
 

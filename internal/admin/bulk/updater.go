@@ -42,9 +42,9 @@ func WriteUpdates(ctx context.Context, connected *session.Session, options txn.O
 	}
 	defer l.Close()
 	l.CheckBatch = checkBatch
-	for _, update := range updates {
-		row := l.encodeRow(update.SnapshotObject, Object{ReplacesCounters: update.ReplacesCounters, IsDeleted: update.IsDeleted}.getKind())
-		if row.isUpdate, row.hasPlacement = true, update.HasPlacement; !l.batcher.AddAt(update.Key, row.shard, row, int(row.sizeBytes)) {
+	for index, update := range updates {
+		row := l.describeRow(update.SnapshotObject, Object{ReplacesCounters: update.ReplacesCounters, IsDeleted: update.IsDeleted}.getKind())
+		if row.update = &updates[index]; !l.batcher.AddAt(update.Key, row.shard, row, int(row.sizeBytes)) {
 			break
 		}
 	}
@@ -53,9 +53,7 @@ func WriteUpdates(ctx context.Context, connected *session.Session, options txn.O
 	}
 	refused := &RefusedError{violation: l.deferred.violation}
 	for _, row := range l.deferred.takeAll() {
-		var object wire.SnapshotObject
-		wire.MustDecode(row.encoded, &object)
-		refused.Keys = append(refused.Keys, object.Key)
+		refused.Keys = append(refused.Keys, row.update.Key)
 	}
 	return refused
 }

@@ -1,15 +1,16 @@
 package changeset
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/bulk"
-	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/session"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
@@ -21,73 +22,111 @@ const (
 	maxReadBytes    = 8 << 20
 	// maxConcurrency bounds the reads, and the transactions of the redo log.
 	maxConcurrency = 32
+	// These bound the queued backlog, and so the work that is left for Recover.
+	maxBacklogBytes        = 128 << 20
+	maxBacklogSegmentCount = 64
 )
 
-var systemOptions = txn.Options{AllowSystemKeys: true}
+var (
+	systemOptions    = txn.Options{AllowSystemKeys: true}
+	errNeedsRecovery = errors.New("the Applier needs a call of Recover first")
+)
 
 // Applier takes a cluster from one cut of another cluster's feed to the next, in parallel transactions. Nothing else may
 // write the objects, and applications must not read them meanwhile.
 //
-// It first stores the updates in the cluster as a redo log, so the cut can be completed without its source. Updates have the
-// values of counters instead of deltas, so repeating them is harmless. Servers maintain the indexes.
+// Append stores updates in the cluster's redo log, so their cut can be completed without its source. WriteBacklog writes the
+// objects, once for all the segments that have accumulated. Updates have the values of counters instead of deltas, so repeating
+// them is harmless. Servers maintain the indexes.
 //
-// An Applier is not safe for concurrent use. The cluster must have wire.Version3.
+// An Applier is safe for concurrent use. After an error it needs Recover. The cluster must have wire.Version3.
 type Applier struct {
 	// Session needs the admin right.
 	Session *session.Session
 	// Check, unless it is nil, runs in each transaction that changes the Applier's state, and so before any object is written.
 	Check func(*txn.Tx) error
 
-	// state is the stored one. It is nil until Recover, and after an error.
+	writeMutex sync.Mutex // is held while objects are written, and locked before mutex
+
+	mutex sync.Mutex
+	// state is the stored one, and is replaced instead of modified. It is nil until Recover, and after an error.
 	state *applierState
+	// writing has the first segments of state during WriteBacklog, and queued the others.
+	writing, queued backlog
 }
 
-// Recover makes every earlier Applier fail with ErrTakenOver, and completes an interrupted Apply if that has stored its cursor.
-// The objects are then the cut of the returned cursor, which is empty before the first Apply.
-func (a *Applier) Recover(ctx context.Context) (cursor string, err error) {
-	defer a.forgetStateAfter(&err)
-	if err := a.claimState(ctx); err != nil {
+// Recover makes every earlier Applier fail with ErrTakenOver, and completes the redo log. The objects are then the cut of
+// the returned cursor, which is empty before the first Append.
+func (a *Applier) Recover(ctx context.Context) (cursor string, _ error) {
+	a.writeMutex.Lock()
+	defer a.writeMutex.Unlock()
+	if err := a.loadBacklog(ctx); err != nil {
 		return "", err
 	}
-	updates, err := a.readLog(ctx)
-	if err == nil {
-		err = a.completeUpdates(ctx, updates)
-	}
-	return a.state.Cursor, err
+	return a.writeQueued(ctx)
 }
 
-// Apply applies set, which has the changes from the previous cursor through cursor. It follows Recover, also after an error.
-func (a *Applier) Apply(ctx context.Context, set *Set, cursor string) (err error) {
-	if a.state == nil {
-		return errors.New("Applier.Apply needs a call of Recover first")
+func (a *Applier) loadBacklog(ctx context.Context) (err error) {
+	a.mutex.Lock()
+	defer a.unlockAfter(&err)
+	a.writing, a.queued = backlog{}, backlog{}
+	if err := a.claimStateLocked(ctx); err != nil {
+		return err
 	}
-	defer a.forgetStateAfter(&err)
+	for _, stored := range a.state.Segments {
+		updates, err := a.readSegmentLocked(ctx, stored)
+		if err != nil {
+			return err
+		}
+		a.queued.addSegment(updates)
+	}
+	return nil
+}
+
+// unlockAfter unlocks a.mutex, and forgets the state if *err is set.
+func (a *Applier) unlockAfter(err *error) {
+	if *err != nil {
+		a.state = nil
+	}
+	a.mutex.Unlock()
+}
+
+// Apply is Append and WriteBacklog.
+func (a *Applier) Apply(ctx context.Context, set *Set, cursor string) error {
+	_, err := a.Append(ctx, set, cursor)
+	if err == nil {
+		_, err = a.WriteBacklog(ctx)
+	}
+	return err
+}
+
+// Append stores set, which has the changes from the previous cursor through cursor. If it returns isFull, WriteBacklog must
+// precede the next call.
+func (a *Applier) Append(ctx context.Context, set *Set, cursor string) (isFull bool, err error) {
 	var sums []*wire.FeedChange
 	for partition := range PartitionCount {
 		sums = slices.AppendSeq(sums, set.ListPartition(partition))
 	}
-	updates, err := a.buildUpdates(ctx, sums)
+	a.mutex.Lock()
+	defer a.unlockAfter(&err)
+	if a.state == nil {
+		return false, errNeedsRecovery
+	}
+	updates, err := a.buildUpdatesLocked(ctx, sums)
 	if err == nil {
-		err = a.replaceLog(ctx, updates, cursor)
+		err = a.appendSegmentLocked(ctx, updates, cursor)
 	}
-	if err != nil {
-		return err
-	}
-	return a.completeUpdates(ctx, updates)
+	a.queued.addSegment(updates)
+	return a.queued.byteCount >= maxBacklogBytes || a.queued.segmentCount >= maxBacklogSegmentCount, err
 }
 
-func (a *Applier) forgetStateAfter(err *error) {
-	if *err != nil {
-		a.state = nil
-	}
-}
-
-// buildUpdates reads the objects whose sums depend on their stored content or counters.
-func (a *Applier) buildUpdates(ctx context.Context, sums []*wire.FeedChange) ([]bulk.Update, error) {
-	needsRead := func(sum *wire.FeedChange) bool { return !sum.IsDeleted && (!sum.IsWritten || len(sum.Adds) > 0) }
+// buildUpdatesLocked reads the objects whose sums depend on their content or counters, unless the backlog determines those.
+// A concurrent write changes only what the backlog overrides.
+func (a *Applier) buildUpdatesLocked(ctx context.Context, sums []*wire.FeedChange) ([]bulk.Update, error) {
+	needsPrevious := func(sum *wire.FeedChange) bool { return !sum.IsDeleted && (!sum.IsWritten || len(sum.Adds) > 0) }
 	var keys []string
 	for _, sum := range sums {
-		if needsRead(sum) {
+		if needsPrevious(sum) && !a.writing.determinesCounters(sum.Key) && !a.queued.determinesCounters(sum.Key) {
 			keys = append(keys, sum.Key)
 		}
 	}
@@ -97,60 +136,101 @@ func (a *Applier) buildUpdates(ctx context.Context, sums []*wire.FeedChange) ([]
 	}
 	updates := make([]bulk.Update, len(sums))
 	for i, sum := range sums {
-		object, err := ApplySum(stored[sum.Key], sum)
+		var previous *wire.SnapshotObject
+		if needsPrevious(sum) {
+			previous = a.applyBacklogLocked(sum.Key, stored[sum.Key])
+		}
+		object, err := ApplySum(previous, sum)
 		if err != nil {
 			return nil, err
 		} else if object == nil {
-			updates[i] = bulk.Update{SnapshotObject: &wire.SnapshotObject{Key: sum.Key}, IsDeleted: true}
+			updates[i] = newDeletion(sum.Key)
 			continue
 		}
-		if sum.IsDeleted && object.Placement == nil && keyspace.IsMovable(sum.Key) { // the deletion has ended its group
-			object.Placement = new(wire.Placement)
+		if sum.IsDeleted {
+			endGroup(object)
 		}
-		updates[i] = bulk.Update{SnapshotObject: object, ReplacesCounters: sum.IsDeleted || needsRead(sum), HasPlacement: sum.KeepsPlacement || !sum.IsMoved}
+		updates[i] = bulk.Update{SnapshotObject: object, ReplacesCounters: sum.IsDeleted || needsPrevious(sum), HasPlacement: sum.KeepsPlacement || !sum.IsMoved}
 	}
 	return updates, nil
 }
 
-// completeUpdates writes the updates of the redo log, and deletes that.
-func (a *Applier) completeUpdates(ctx context.Context, updates []bulk.Update) error {
-	err := bulk.WriteUpdates(ctx, a.Session, systemOptions, a.checkState, updates)
-	if refused, isRefused := errors.AsType[*bulk.RefusedError](err); isRefused {
-		err = a.recreateObjects(ctx, updates, refused.Keys)
+// applyBacklogLocked returns what the backlog leaves of stored. That is nil for an absent object, as the result is.
+func (a *Applier) applyBacklogLocked(key string, stored *wire.SnapshotObject) *wire.SnapshotObject {
+	update := bulk.Update{SnapshotObject: stored, ReplacesCounters: true}
+	if stored == nil {
+		update.SnapshotObject = &wire.SnapshotObject{Key: key}
 	}
-	if err != nil {
-		return fmt.Errorf("apply the changes through the cursor %s: %w", a.state.Cursor, err)
+	result := a.queued.applyTo(a.writing.applyTo(update))
+	if result.IsDeleted || stored == nil && result == update {
+		return nil
 	}
-	return a.replaceLog(ctx, nil, a.state.Cursor)
+	return result.SnapshotObject
 }
 
-// recreateObjects writes the updates with refusedKeys, some of which take unique values that others release. No order need
-// work, because values can be swapped. But once all of them are deleted, every object that exists has its final state.
-func (a *Applier) recreateObjects(ctx context.Context, updates []bulk.Update, refusedKeys []string) error {
+func newDeletion(key string) bulk.Update {
+	return bulk.Update{SnapshotObject: &wire.SnapshotObject{Key: key}, IsDeleted: true}
+}
+
+// WriteBacklog takes the objects to the cut of the returned cursor, which is at least that of the last Append.
+func (a *Applier) WriteBacklog(ctx context.Context) (cursor string, _ error) {
+	a.writeMutex.Lock()
+	defer a.writeMutex.Unlock()
+	return a.writeQueued(ctx)
+}
+
+// writeQueued needs a.writeMutex.
+func (a *Applier) writeQueued(ctx context.Context) (cursor string, err error) {
+	a.mutex.Lock()
+	state := a.state
+	a.writing, a.queued = a.queued, backlog{}
+	taken := a.writing
+	a.mutex.Unlock()
+	if state == nil {
+		return "", errNeedsRecovery
+	} else if taken.segmentCount == 0 {
+		return state.Cursor, nil
+	}
+	err = bulk.WriteUpdates(ctx, a.Session, systemOptions, state.checkFence, taken.updates)
+
+	a.mutex.Lock()
+	defer a.unlockAfter(&err)
+	if a.writing = (backlog{}); a.state == nil {
+		return "", cmp.Or(err, errNeedsRecovery)
+	}
+	if refused, isRefused := errors.AsType[*bulk.RefusedError](err); isRefused {
+		taken.segmentCount, err = 1, a.recreateObjectsLocked(ctx, taken, refused.Keys)
+	}
+	if err != nil {
+		return "", fmt.Errorf("apply the changes through the cursor %s: %w", state.Cursor, err)
+	}
+	return state.Cursor, a.replaceSegmentsLocked(ctx, taken.segmentCount, nil)
+}
+
+// recreateObjectsLocked replaces the segments of taken by one with the updates of refusedKeys, and writes those. Some take unique
+// values that others release. No order need work, because values can be swapped. But once all of them are deleted, every
+// object that exists has its final state.
+func (a *Applier) recreateObjectsLocked(ctx context.Context, taken backlog, refusedKeys []string) error {
 	stored, err := a.readObjects(ctx, refusedKeys)
 	if err != nil {
 		return err
 	}
 	var deletions, creations []bulk.Update
-	slices.Sort(refusedKeys)
-	for _, update := range updates {
-		if _, isRefused := slices.BinarySearch(refusedKeys, update.Key); !isRefused {
-			continue
-		}
+	for _, key := range refusedKeys {
+		update := taken.updates[taken.indexByKey[key]]
 		if !update.ReplacesCounters {
-			update.Counters, update.ReplacesCounters = stored[update.Key].GetCounters(), true
+			update.Counters, update.ReplacesCounters = stored[key].GetCounters(), true
 		}
 		update.HasPlacement = false
-		creations = append(creations, update)
-		deletions = append(deletions, bulk.Update{SnapshotObject: &wire.SnapshotObject{Key: update.Key}, IsDeleted: true})
+		creations, deletions = append(creations, update), append(deletions, newDeletion(key))
 	}
-	if err := a.replaceLog(ctx, creations, a.state.Cursor); err != nil {
+	if err := a.replaceSegmentsLocked(ctx, taken.segmentCount, creations); err != nil {
 		return err
 	}
-	if err := bulk.WriteUpdates(ctx, a.Session, systemOptions, a.checkState, deletions); err != nil {
+	if err := bulk.WriteUpdates(ctx, a.Session, systemOptions, a.state.checkFence, deletions); err != nil {
 		return err
 	}
-	return bulk.WriteUpdates(ctx, a.Session, systemOptions, a.checkState, creations)
+	return bulk.WriteUpdates(ctx, a.Session, systemOptions, a.state.checkFence, creations)
 }
 
 // readObjects returns the content and counters of those of keys that exist.

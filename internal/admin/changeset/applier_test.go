@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/klauspost/compress/zstd"
+
 	"github.com/dalmoor-freight/qgraph/internal/admin/backup"
 	"github.com/dalmoor-freight/qgraph/internal/admin/changeset"
 	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
@@ -228,4 +230,56 @@ func TestRecoverFencesTheEarlierApplier(t *testing.T) {
 		t.Errorf("Apply returned %v, expected ErrTakenOver", err)
 	}
 	requireEqualStates(t, readState(t, target), nil)
+}
+
+func TestBacklogOfSeveralSegmentsIsWrittenOrRecovered(t *testing.T) {
+	from, runtime := startSource(t), new(crashingRuntime)
+	target := connect(t, session.Config{Addresses: startCluster(t, 7), WrapRuntime: func(inner txn.Runtime) txn.Runtime {
+		runtime.Runtime = inner
+		return runtime
+	}})
+	applier := &changeset.Applier{Session: target}
+	_, err := applier.Recover(t.Context())
+	requireNoError(t, err)
+	for round := range 18 {
+		var sets []*changeset.Set
+		var cursors []string
+		for range 6 {
+			sets, cursors = append(sets, from.runWorkload(t, 12)), append(cursors, from.cursor)
+		}
+		written := make(chan error, 1)
+		for index, set := range sets {
+			_, err := applier.Append(t.Context(), set, cursors[index])
+			requireNoError(t, err)
+			if index == 2 { // the later segments are appended during this write
+				go func() { _, err := applier.WriteBacklog(t.Context()); written <- err }()
+			}
+		}
+		requireNoError(t, <-written)
+		complete := applier.WriteBacklog
+		if round%2 == 1 {
+			_, _ = applier.WriteBacklog(runtime.crashAfter(t, round))
+			complete = applier.Recover
+		}
+		if cursor, err := complete(runtime.crashAfter(t, math.MaxInt32)); err != nil || cursor != from.cursor {
+			t.Fatalf("round %d returned %q and %v, expected the cursor %q", round, cursor, err, from.cursor)
+		}
+		requireEqualStates(t, readState(t, target), readState(t, from.Session))
+	}
+}
+
+func TestRecoverCompletesALogOfTheEarlierFormat(t *testing.T) {
+	target := connect(t, session.Config{Addresses: startCluster(t, 7)})
+	encoder, err := zstd.NewWriter(nil)
+	requireNoError(t, err)
+	log := &wire.RedoLog{Bodies: []*wire.SnapshotObject{{Key: "depot/1", Content: txn.EncodeContent([]byte("leeds"), nil)}}}
+	requireNoError(t, target.Engine.Run(t.Context(), txn.Options{AllowSystemKeys: true}, func(tx *txn.Tx) error {
+		return errors.Join(
+			tx.Put(changeset.StateKey, []byte(`{"owner":1,"cursor":"first","log_number":7,"part_count":1,"next_part_count":1}`)),
+			tx.Put(changeset.StateKey+"/1/0", encoder.EncodeAll(wire.Encode(log), nil)), tx.Put(changeset.StateKey+"/0/0", []byte("unfinished")))
+	}))
+	if cursor, err := (&changeset.Applier{Session: target}).Recover(t.Context()); cursor != "first" || err != nil {
+		t.Fatalf("Recover returned %q and %v, expected the stored cursor", cursor, err)
+	}
+	requireEqualStates(t, readState(t, target), map[string]string{"depot/1": fmt.Sprintf("%q []", log.Bodies[0].Content)})
 }

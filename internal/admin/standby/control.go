@@ -50,7 +50,8 @@ type handover struct {
 type promotion struct {
 	IsLossless  bool  `json:"is_lossless"`
 	CurrentAtMs int64 `json:"current_at_ms"` // see wire.StandbyProgress
-	// These are set once only the change of the role remains. FirstCursor is the start of the standby's own feed.
+	// These are set once only the change of the role remains, and never change: any command may then let the cluster serve.
+	// FirstCursor is the start of the standby's own feed.
 	LastCursor  string `json:"last_cursor,omitempty"`
 	FirstCursor string `json:"first_cursor,omitempty"`
 }
@@ -111,14 +112,20 @@ func (s controlStore) fetchState(ctx context.Context) (stored control, progress 
 	return stored, progress, err
 }
 
-// takeOver makes this process the owner, in a transaction with edit, and returns the result.
+// takeOver makes this process the owner, in a transaction with edit, and returns the result. That reads the layout, so it
+// commits only while the cluster is a standby with s.pairing (R2).
 func (s controlStore) takeOver(ctx context.Context, edit func(*txn.Tx, *control) error) (stored control, err error) {
+	sessionServer, err := s.GetSessionServer(ctx)
+	if err != nil {
+		return stored, err
+	}
 	err = s.runTransaction(ctx, func(tx *txn.Tx) (err error) {
+		if err := s.checkPairing(tx, keyspace.FindLayoutKey(sessionServer.ShardCount)); err != nil {
+			return err
+		}
 		switch stored, err = readControl(tx); {
 		case err != nil:
 			return err
-		case stored.PairingID > s.pairing.Id:
-			return errRoleOutdated
 		case stored.PairingID < s.pairing.Id:
 			stored = control{PairingID: s.pairing.Id, Phase: phaseStarting}
 		}
@@ -129,6 +136,18 @@ func (s controlStore) takeOver(ctx context.Context, edit func(*txn.Tx, *control)
 		return writeControl(tx, stored)
 	})
 	return stored, err
+}
+
+func (s controlStore) checkPairing(tx *txn.Tx, layoutKey string) error {
+	layout := new(wire.Layout)
+	value, err := readValue(tx, layoutKey)
+	if err == nil {
+		err = wire.Decode(value, layout)
+	}
+	if err == nil && layout.ClusterRole.GetPairing().GetId() != s.pairing.Id {
+		err = errRoleOutdated
+	}
+	return err
 }
 
 func (s controlStore) readOwnControl(tx *txn.Tx) (control, error) {

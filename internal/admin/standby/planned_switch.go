@@ -28,38 +28,40 @@ const (
 //  3. Wait until the standby and the consumers have that cut. After a failure, resume the primary.
 //  4. Fence the primary, unless its role has changed since step 2. After a second barrier, it serves no read either (R2).
 type plannedSwitch struct {
-	store   controlStore
-	layout  *wire.Layout // of the standby
-	options PromotionOptions
-	primary *Cluster
+	store    controlStore
+	layout   *wire.Layout // of the standby
+	options  PromotionOptions
+	primary  *Cluster
+	handover *handover
 	// abandonedConsumers have exceeded consumerTimeout, so the pause does not wait for them again.
 	abandonedConsumers []string
 }
 
-func (p *plannedSwitch) run(ctx context.Context) error {
+// run returns the handover that has ended in the primary's fence.
+func (p *plannedSwitch) run(ctx context.Context) (*handover, error) {
 	primary, primaryLayout, err := p.store.connectPrimary(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer primary.Close()
 	p.primary = primary
 	stored, _, err := p.store.fetchState(ctx)
-	switch {
+	switch p.handover = stored.Handover; {
 	case err != nil:
-		return err
 	case primaryLayout.IsFenced() && primaryLayout.Fence.Id == p.store.ID && stored.Handover != nil &&
 		primaryLayout.ClusterRole.GetChangeCount() == stored.Handover.PauseCount+1: // an earlier run has taken step 4
 	case primaryLayout.RefusesApplications():
-		return fmt.Errorf("cluster %016x is no primary: %s", primary.ID, primaryLayout.DescribeRefusal())
+		err = fmt.Errorf("cluster %016x is no primary: %s", primary.ID, primaryLayout.DescribeRefusal())
 	default:
-		if err := p.fencePrimary(ctx, primaryLayout); err != nil {
-			return err
-		}
+		err = p.fencePrimary(ctx, primaryLayout)
+	}
+	if err != nil {
+		return nil, err
 	}
 	if _, err := p.primary.takeCut(ctx); err != nil {
-		return fmt.Errorf("confirm the fence: %w; run the same command again", err)
+		return nil, fmt.Errorf("confirm the fence: %w; run the same command again", err)
 	}
-	return nil
+	return p.handover, nil
 }
 
 // connectPrimary is connectRemote for a planned switch.
@@ -73,7 +75,7 @@ func (s controlStore) connectPrimary(ctx context.Context) (*Cluster, *wire.Layou
 
 // fencePrimary takes steps 1 to 4, without the second barrier.
 func (p *plannedSwitch) fencePrimary(ctx context.Context, layout *wire.Layout) error {
-	if err := errors.Join(checkFormerPrimary(layout, p.store.ID), checkFormerPrimary(p.layout, p.primary.ID)); err != nil {
+	if err := p.store.storePrimary(ctx, p.layout, layout.DescribeAsRemote()); err != nil { // for its unfenced clusters
 		return err
 	}
 	if err := p.checkIndexes(ctx); err != nil {
@@ -101,8 +103,9 @@ func (p *plannedSwitch) fencePrimary(ctx context.Context, layout *wire.Layout) e
 	if layout, err = p.primary.changeRole(context.WithoutCancel(ctx), layout, func(c *wire.ClusterRoleChange) { c.Role.IsPaused = true }); err != nil {
 		return err
 	}
-	found := &handover{PauseCount: layout.ClusterRole.ChangeCount, PrimaryTerm: layout.ClusterRole.Term, FenceTerm: computeNextTerm(p.layout, layout.ClusterRole.Term)}
-	if err := p.prepareHandover(waitCtx, started, found); err != nil {
+	p.handover = &handover{PauseCount: layout.ClusterRole.ChangeCount, PrimaryTerm: layout.ClusterRole.Term}
+	p.handover.FenceTerm = computeNextTerm(p.layout, layout.ClusterRole.Term, p.options.StartedAt)
+	if err := p.prepareHandover(waitCtx, started, p.handover); err != nil {
 		if _, resumeErr := p.primary.changeRole(context.WithoutCancel(ctx), layout, func(c *wire.ClusterRoleChange) { c.Role.IsPaused = false }); resumeErr != nil {
 			return fmt.Errorf("%w; the primary may still be paused: %w", err, resumeErr)
 		}
@@ -110,23 +113,12 @@ func (p *plannedSwitch) fencePrimary(ctx context.Context, layout *wire.Layout) e
 	}
 	_, err = p.primary.changeRole(ctx, layout, func(change *wire.ClusterRoleChange) {
 		change.Role.IsPaused, change.Fence = false, p.layout.DescribeAsRemote()
-		change.Fence.Term = found.FenceTerm
+		change.Fence.Term = p.handover.FenceTerm
 	})
 	if err != nil {
 		return fmt.Errorf("fence the primary: %w; run the same command again", err)
 	}
 	return nil
-}
-
-// checkFormerPrimary fails while the cluster of layout has to fence a cluster other than that with partnerID. A cluster records
-// only its last promotion, so the switch, or a switch back, would end those attempts.
-func checkFormerPrimary(layout *wire.Layout, partnerID uint64) error {
-	last := layout.ClusterRole.GetSuccession()
-	if last.GetFormer() == nil || last.IsFenced || last.Former.Id == partnerID {
-		return nil
-	}
-	return fmt.Errorf("cluster %016x, which cluster %016x has replaced, is not fenced yet; if it never returns, run `qgraph standby forget` on cluster %016[2]x",
-		last.Former.Id, layout.ClusterId)
 }
 
 // prepareHandover takes the rest of step 2, and step 3. It stores found with its CompleteConsumers.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/backup"
 	"github.com/dalmoor-freight/qgraph/internal/base/index"
@@ -17,6 +19,8 @@ type PromotionOptions struct {
 	AcceptsLoss bool
 	// ExpiresConsumers lets a planned switch go on although consumers have transactions left.
 	ExpiresConsumers bool
+	// StartedAt is when the operator has asked for the promotion. It orders promotions that do not know of each other.
+	StartedAt time.Time
 	// Report gets events for the operator.
 	Report func(message string)
 }
@@ -38,7 +42,7 @@ func Promote(ctx context.Context, target *Cluster, options PromotionOptions) (*w
 		return nil, fmt.Errorf("%s; only if that cluster is lost, add --accept-loss, which gives up all that it has committed", layout.DescribeRefusal())
 	case layout.IsFenced():
 		return target.changeRole(ctx, layout, func(change *wire.ClusterRoleChange) {
-			raiseTerm(layout, change.Role, &wire.Succession{Former: layout.Fence})
+			makePrimary(layout, change.Role, computeNextTerm(layout, 0, options.StartedAt), &wire.Succession{Former: layout.Fence})
 		})
 	case layout.IsFrozen():
 		options.Report("cancelling the switch to the standby")
@@ -48,32 +52,46 @@ func Promote(ctx context.Context, target *Cluster, options PromotionOptions) (*w
 }
 
 // computeNextTerm returns a term above primaryTerm, and above all that layout has (R3).
-func computeNextTerm(layout *wire.Layout, primaryTerm uint64) uint64 {
-	return max(layout.ClusterRole.GetTerm(), layout.Fence.GetTerm(), primaryTerm) + 1
+func computeNextTerm(layout *wire.Layout, primaryTerm uint64, startedAt time.Time) uint64 {
+	knownTerm := max(layout.ClusterRole.GetTerm(), layout.Fence.GetTerm(), primaryTerm)
+	return max(knownTerm+1, uint64(max(startedAt.UnixMilli(), 0)))
 }
 
-func raiseTerm(layout *wire.Layout, role *wire.ClusterRole, succession *wire.Succession) {
-	role.Term, role.IsPaused, role.Pairing, role.Succession = computeNextTerm(layout, succession.Former.Term), false, nil, succession
+// makePrimary edits role, a copy of that of layout. The cluster takes over every fence that it or succession.Former has not delivered (R3).
+func makePrimary(layout *wire.Layout, role *wire.ClusterRole, term uint64, succession *wire.Succession) {
+	unfenced := slices.Concat(succession.Former.Unfenced, role.Succession.ListUnfenced())
+	if layout.Fence.GetTerm() > succession.Former.Term { // it has been promoted after the standby's primary
+		unfenced = slices.Concat(unfenced, []*wire.RemoteCluster{layout.Fence}, layout.Fence.Unfenced)
+	}
+	isListed := map[uint64]bool{layout.ClusterId: true, succession.Former.Id: true}
+	for _, cluster := range unfenced {
+		if !isListed[cluster.Id] {
+			isListed[cluster.Id], succession.EarlierUnfenced = true, append(succession.EarlierUnfenced, cluster)
+		}
+	}
+	role.Term, role.IsPaused, role.Pairing, role.Succession = term, false, nil, succession
 }
 
 func promoteStandby(ctx context.Context, target *Cluster, layout *wire.Layout, options PromotionOptions) (*wire.Layout, error) {
 	store := controlStore{Cluster: target, pairing: layout.ClusterRole.Pairing, owner: target.DrawRandom() | 1}
 	stored, _, err := store.fetchState(ctx)
+	var confirmed *handover
 	switch {
 	case err != nil:
 		return nil, err
 	case stored.Phase != phaseFollowing && stored.Phase != phaseSealed && store.pairing.FirstCursor == "":
 		return nil, errors.New("the standby is not seeded yet, so it holds no state of its primary; `qgraph standby follow` seeds it")
-	case stored.Phase != phaseSealed && !options.AcceptsLoss:
-		err = (&plannedSwitch{store: store, layout: layout, options: options}).run(ctx)
-	case !options.AcceptsLoss && stored.Promotion.IsLossless:
-		err = store.confirmHandover(ctx, stored.Handover)
+	case options.AcceptsLoss:
+	case stored.Phase != phaseSealed:
+		confirmed, err = (&plannedSwitch{store: store, layout: layout, options: options}).run(ctx)
+	case stored.Promotion.IsLossless:
+		confirmed, err = stored.Handover, store.confirmHandover(ctx, stored.Handover)
+	}
+	if err == nil && confirmed != nil {
+		err = store.checkHandover(ctx, confirmed)
 	}
 	if err == nil {
-		stored, err = store.sealStandby(ctx, !options.AcceptsLoss)
-	}
-	if err == nil && stored.Promotion.IsLossless {
-		stored, err = store.checkHandover(ctx, stored, options.AcceptsLoss)
+		stored, err = store.sealStandby(ctx, confirmed, options.Report)
 	}
 	if err == nil && stored.Promotion.FirstCursor == "" {
 		stored, err = store.prepareToServe(ctx, stored, options.Report)
@@ -81,12 +99,21 @@ func promoteStandby(ctx context.Context, target *Cluster, layout *wire.Layout, o
 	if err != nil {
 		return nil, err
 	}
-	layout, err = target.changePairedRole(ctx, layout, func(current *wire.Layout, role *wire.ClusterRole) {
+	return target.openStandby(ctx, layout, stored, options.StartedAt)
+}
+
+// openStandby makes the prepared standby with layout a primary.
+func (c *Cluster) openStandby(ctx context.Context, layout *wire.Layout, stored control, startedAt time.Time) (*wire.Layout, error) {
+	layout, err := c.changePairedRole(ctx, layout, func(current *wire.Layout, role *wire.ClusterRole) {
 		succession := &wire.Succession{Former: role.Pairing.Primary, LastCursor: stored.Promotion.LastCursor, CurrentAtMs: stored.Promotion.CurrentAtMs}
-		if raiseTerm(current, role, succession); stored.Promotion.IsLossless {
-			role.Term, succession.Former.Term = stored.Handover.FenceTerm, stored.Handover.PrimaryTerm
+		term := computeNextTerm(current, succession.Former.Term, startedAt)
+		if stored.Promotion.IsLossless {
+			term, succession.Former.Term = stored.Handover.FenceTerm, stored.Handover.PrimaryTerm
 			succession.FirstCursor, succession.IsFenced = stored.Promotion.FirstCursor, true
+		} else if stored.Handover != nil {
+			term = max(term, stored.Handover.FenceTerm+1)
 		}
+		makePrimary(current, role, term, succession)
 	})
 	if err == nil && layout.IsFenced() {
 		return nil, fmt.Errorf("another promotion has overtaken this one: %s", layout.DescribeRefusal())
@@ -112,31 +139,21 @@ func newOutdatedHandoverError(primaryID uint64) error {
 		"`qgraph standby init --discard-data` seeds this one again; only if that cluster is lost, add --accept-loss", primaryID)
 }
 
-// checkHandover refuses a lossless promotion if the primary has been promoted again since its fence. With acceptsLoss the primary
-// has not been asked, so the promotion becomes an unplanned one, which reports a possible loss and fences the primary again.
-func (s controlStore) checkHandover(ctx context.Context, stored control, acceptsLoss bool) (control, error) {
+// checkHandover refuses a lossless promotion if the standby knows of a promotion that has followed the fence of confirmed.
+func (s controlStore) checkHandover(ctx context.Context, confirmed *handover) error {
 	layout, err := s.fetchLayout(ctx)
 	if err != nil {
-		return stored, err
+		return err
 	}
-	switch isOutdated := layout.Fence.GetTerm() > stored.Handover.FenceTerm; {
-	case isOutdated && acceptsLoss:
-		stored.Promotion = &promotion{CurrentAtMs: stored.Promotion.CurrentAtMs}
-	case isOutdated:
-		return stored, newOutdatedHandoverError(layout.Fence.Id)
-	case acceptsLoss: // FirstCursor stays, because a concurrent promotion may serve by now, and prepareToServe must not run again
-		stored.Promotion.IsLossless = false
-	default:
-		return stored, nil
+	if latest := wire.SelectHigherFence(layout.ClusterRole.GetPairing().GetPrimary(), layout.Fence); latest.GetTerm() > confirmed.FenceTerm {
+		return newOutdatedHandoverError(latest.Id)
 	}
-	return stored, s.editControl(ctx, func(_ *txn.Tx, edited *control) error {
-		edited.Promotion = stored.Promotion
-		return nil
-	})
+	return nil
 }
 
-// sealStandby ends the following. The first call decides whether the promotion is lossless.
-func (s controlStore) sealStandby(ctx context.Context, isLossless bool) (control, error) {
+// sealStandby ends the following. confirmed is the handover whose fence the caller has confirmed. If it is nil, the promotion
+// is an unplanned one, even if a switch has sealed the standby before.
+func (s controlStore) sealStandby(ctx context.Context, confirmed *handover, report func(string)) (control, error) {
 	// A former primary that no follower has started with is at the cut of Pairing.FirstCursor.
 	stored, err := s.takeOver(ctx, func(*txn.Tx, *control) error { return nil })
 	if err == nil && stored.Phase == phaseStarting {
@@ -148,19 +165,43 @@ func (s controlStore) sealStandby(ctx context.Context, isLossless bool) (control
 	if err != nil {
 		return stored, err
 	}
-	return s.takeOver(ctx, func(tx *txn.Tx, stored *control) error {
-		progress, err := readProgress(tx)
-		if err != nil || stored.Phase == phaseSealed {
-			return err
+	var expired []*wire.Consumer
+	stored, err = s.takeOver(ctx, func(tx *txn.Tx, stored *control) (err error) {
+		switch expired = nil; {
+		case stored.Phase != phaseSealed:
+			return sealControl(tx, stored, confirmed)
+		case confirmed == nil && stored.Promotion.IsLossless:
+			if stored.Promotion.IsLossless = false; stored.Promotion.FirstCursor != "" {
+				expired, err = adoptConsumers(tx, nil, "")
+			}
 		}
-		if stored.Phase, stored.Promotion = phaseSealed, (&promotion{IsLossless: isLossless}); progress.PairingId == s.pairing.Id {
-			stored.Promotion.CurrentAtMs = progress.CurrentAtMs
-		}
-		return nil
+		return err
 	})
+	if err == nil {
+		reportExpiredConsumers(report, expired)
+	}
+	return stored, err
+}
+
+func sealControl(tx *txn.Tx, stored *control, confirmed *handover) error {
+	if confirmed != nil && confirmed.PauseCount != stored.Handover.PauseCount { // the later pause may end without a fence
+		return errRoleOutdated
+	}
+	progress, err := readProgress(tx)
+	if stored.Phase, stored.Promotion = phaseSealed, (&promotion{IsLossless: confirmed != nil}); progress.GetPairingId() == stored.PairingID {
+		stored.Promotion.CurrentAtMs = progress.CurrentAtMs
+	}
+	return err
+}
+
+func reportExpiredConsumers(report func(string), expired []*wire.Consumer) {
+	if len(expired) > 0 {
+		report(backup.DescribeExpiredConsumers("these", expired))
+	}
 }
 
 // prepareToServe completes the last cut, and gives a sealed standby its own indexes, schemas, feed and consumers.
+// Each of its transactions needs the ownership, and the last one marks the control, so none commits once the cluster can serve (R2).
 func (s controlStore) prepareToServe(ctx context.Context, stored control, report func(string)) (control, error) {
 	lastCursor, err := s.newApplier().Recover(ctx)
 	if err == nil {
@@ -187,8 +228,8 @@ func (s controlStore) prepareToServe(ctx context.Context, stored control, report
 		expired, err = adoptConsumers(tx, completeNames, firstCursor)
 		return err
 	})
-	if err == nil && len(expired) > 0 {
-		report(backup.DescribeExpiredConsumers("these", expired))
+	if err == nil {
+		reportExpiredConsumers(report, expired)
 	}
 	return stored, err
 }
@@ -213,18 +254,4 @@ func (s controlStore) completeIndexes(ctx context.Context, report func(string)) 
 		}
 	}
 	return nil
-}
-
-// ForgetFormerPrimary ends the attempts to fence the cluster that target has replaced, and returns that cluster's ID.
-func ForgetFormerPrimary(ctx context.Context, target *Cluster) (uint64, error) {
-	layout, err := target.fetchLayout(ctx)
-	if err != nil {
-		return 0, err
-	}
-	former := layout.ClusterRole.GetSuccession().GetFormer()
-	if former == nil {
-		return 0, fmt.Errorf("cluster %016x has replaced no primary", target.ID)
-	}
-	_, err = target.changeRole(ctx, layout, func(change *wire.ClusterRoleChange) { change.Role.Succession.IsFenced = true })
-	return former.Id, err
 }

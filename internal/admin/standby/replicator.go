@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/changeset"
-	"github.com/dalmoor-freight/qgraph/internal/base/feedcursor"
 	"github.com/dalmoor-freight/qgraph/internal/base/index"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
@@ -95,19 +94,30 @@ func (r *replicator) replicateUntilError(ctx context.Context) error {
 		return err
 	}
 	r.progress.update(func(p *wire.StandbyProgress) { p.Cursor = cursor })
-	reader := &feedReader{primary: r.primary, getStandbyTime: r.store.GetClusterTime, rangeSpan: initialRangeSpan}
-	if reader.position, _, err = feedcursor.Parse(cursor); err != nil {
-		return err
-	}
 	// A failure of the primary does not interrupt the application of a window.
 	group, primaryCtx := errgroup.WithContext(ctx)
-	windows := make(chan *window)
+	parts, windows := make(chan feedPart), make(chan *window)
+	group.Go(func() error {
+		return readFeed(primaryCtx, r.primary, len(layout.ClusterRole.Pairing.Primary.Addresses), cursor, parts)
+	})
 	group.Go(func() error {
 		defer close(windows)
-		return reader.readWindows(primaryCtx, windows)
+		return sumParts(primaryCtx, parts, windows, r.store.GetClusterTime)
 	})
 	group.Go(func() error { return r.runMaintenance(primaryCtx) })
-	group.Go(func() error { return r.applyWindows(ctx, applier, windows) })
+	appended := make(chan struct{}, 1)
+	group.Go(func() error {
+		defer close(appended)
+		return r.appendWindows(ctx, applier, windows, appended)
+	})
+	group.Go(func() error {
+		for range appended {
+			if err := r.writeBacklog(ctx, applier); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 	return group.Wait()
 }
 
@@ -136,27 +146,25 @@ func (r *replicator) finishStart(ctx context.Context, applier *changeset.Applier
 	})
 }
 
-func (r *replicator) applyWindows(ctx context.Context, applier *changeset.Applier, windows <-chan *window) error {
+// appendWindows stores each window, and signals appended. From then on a promotion has its transactions.
+func (r *replicator) appendWindows(ctx context.Context, applier *changeset.Applier, windows <-chan *window, appended chan<- struct{}) error {
 	indexesDeclaredAt, isFirst := time.Now(), true
 	for next := range windows {
-		registry := next.registryContent
-		if registry != nil {
-			if err := r.dropUnreadyIndexes(ctx, registry); err != nil {
-				return err
-			}
-		}
-		err := applier.Apply(ctx, next.set, next.cursor)
-		if err == nil && next.changesMetadata.Load() {
-			err = r.store.publishMetadata(ctx)
-		}
-		if err == nil && (registry != nil || time.Since(indexesDeclaredAt) > maintenanceInterval) {
-			indexesDeclaredAt, err = time.Now(), r.store.declareIndexes(ctx, listReadyIndexes)
-		}
-		if err != nil {
+		if err := r.appendWindow(ctx, applier, next); err != nil {
 			return err
 		}
+		select {
+		case appended <- struct{}{}:
+		default:
+		}
+		if next.registryContent != nil || time.Since(indexesDeclaredAt) > maintenanceInterval {
+			if err := r.store.declareIndexes(ctx, listReadyIndexes); err != nil {
+				return err
+			}
+			indexesDeclaredAt = time.Now()
+		}
 		r.progress.update(func(p *wire.StandbyProgress) {
-			if p.Cursor, p.Error = next.cursor, ""; !next.currentAt.IsZero() {
+			if p.Error = ""; !next.currentAt.IsZero() {
 				p.CurrentAtMs = next.currentAt.UnixMilli()
 			}
 		})
@@ -166,6 +174,31 @@ func (r *replicator) applyWindows(ctx context.Context, applier *changeset.Applie
 		isFirst = false
 	}
 	return nil
+}
+
+// appendWindow also writes the objects if next changes the indexes or the metadata, or fills the backlog.
+func (r *replicator) appendWindow(ctx context.Context, applier *changeset.Applier, next *window) error {
+	if next.registryContent != nil {
+		if err := r.dropUnreadyIndexes(ctx, next.registryContent); err != nil {
+			return err
+		}
+	}
+	isFull, err := applier.Append(ctx, next.set, next.cursor)
+	if err == nil && (isFull || next.registryContent != nil || next.changesMetadata) {
+		err = r.writeBacklog(ctx, applier)
+	}
+	if err == nil && next.changesMetadata {
+		err = r.store.publishMetadata(ctx)
+	}
+	return err
+}
+
+func (r *replicator) writeBacklog(ctx context.Context, applier *changeset.Applier) error {
+	cursor, err := applier.WriteBacklog(ctx)
+	if err == nil {
+		r.progress.update(func(p *wire.StandbyProgress) { p.Cursor = max(p.Cursor, cursor) })
+	}
+	return err
 }
 
 func (r *replicator) dropUnreadyIndexes(ctx context.Context, registryContent []byte) error {
@@ -204,7 +237,7 @@ func (r *replicator) fetchPairedLayout(ctx context.Context) (*wire.Layout, error
 	return layout, err
 }
 
-// updatePairing stores the primary's addresses and term, which a promotion needs when the primary does not answer.
+// updatePairing stores the primary's addresses, term and unfenced clusters, which a promotion needs when the primary does not answer.
 func (r *replicator) updatePairing(ctx context.Context) error {
 	layout, err := r.fetchPairedLayout(ctx)
 	if err != nil {
@@ -217,8 +250,16 @@ func (r *replicator) updatePairing(ctx context.Context) error {
 	if primaryLayout.IsStandby() || primaryLayout.IsRestoring() {
 		return fmt.Errorf("cluster %016x is no primary: %s", r.primary.ID, primaryLayout.DescribeRefusal())
 	}
-	if remote := primaryLayout.DescribeAsRemote(); !wire.Equal(remote, layout.ClusterRole.Pairing.Primary) {
-		_, err = r.store.changePairedRole(ctx, layout, func(_ *wire.Layout, role *wire.ClusterRole) { role.Pairing.Primary = remote })
+	return r.store.storePrimary(ctx, layout, primaryLayout.DescribeAsRemote())
+}
+
+// storePrimary replaces Pairing.Primary of the standby with layout, unless that has a higher term than primary.
+func (c *Cluster) storePrimary(ctx context.Context, layout *wire.Layout, primary *wire.RemoteCluster) error {
+	if wire.Equal(primary, layout.ClusterRole.Pairing.Primary) {
+		return nil
 	}
+	_, err := c.changePairedRole(ctx, layout, func(_ *wire.Layout, role *wire.ClusterRole) {
+		role.Pairing.Primary = wire.SelectHigherFence(primary, role.Pairing.Primary)
+	})
 	return err
 }

@@ -7,7 +7,7 @@ const (
 	// round trips.
 	delayFactor = 2
 	// MinTimeout is the timeout of a remote process that has always answered promptly.
-	MinTimeout = 40 * time.Millisecond
+	MinTimeout = 60 * time.Millisecond
 	// MaxTimeout is that of one whose answers have been slow.
 	MaxTimeout = 500 * time.Millisecond
 	// A probe is late after the timeout divided by lateDivisor.

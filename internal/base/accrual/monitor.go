@@ -15,8 +15,10 @@ import (
 const (
 	// DelayMemory is the time in which a recorded delay decays by a factor of e.
 	DelayMemory = 5 * time.Second
+	// StallThreshold is the longest delay that affects no timeout.
+	StallThreshold = 20 * time.Millisecond
 	// Machines that share a host stall every few minutes, and each stall says little about the length of the next. So
-	// after a common delay of half of MinTimeout, no timeout is below contendedTimeout for
+	// after a common delay of over StallThreshold, no timeout is below contendedTimeout for
 	// contentionMemory. That still allows a failover within 200 ms.
 	contendedTimeout = 120 * time.Millisecond
 	contentionMemory = 10 * time.Minute
@@ -43,8 +45,9 @@ func (p *decayingPeak) recordDelay(now, delay time.Duration) bool {
 
 // Monitor is the state that the detectors of one process share. The zero value is ready for use.
 type Monitor struct {
-	tickDueAt   time.Duration // 0 if no tick is planned
-	stalledTime time.Duration // the sum of the ticks' lateness
+	tickDueAt    time.Duration // 0 if no tick is planned
+	stalledTime  time.Duration // the sum of the ticks' lateness
+	stallEndedAt time.Duration // the last tick that was late by MinTimeout, or 0
 
 	// commonDelay is the longest of the local process, or of two remote ones. So one slow remote process delays no
 	// other's detection.
@@ -57,7 +60,9 @@ type Monitor struct {
 // particular time if interval is 0. It returns how late this call is. That time counts against no remote process.
 func (m *Monitor) Tick(now, interval time.Duration) (lateness time.Duration) {
 	lateness = m.getLateness(now)
-	m.stalledTime += lateness
+	if m.stalledTime += lateness; lateness >= MinTimeout {
+		m.stallEndedAt = now
+	}
 	m.recordDelay(now, lateness, nil)
 	m.tickDueAt = 0
 	if interval > 0 {
@@ -80,6 +85,11 @@ func (m *Monitor) getLateness(now time.Duration) time.Duration {
 	return max(now-m.tickDueAt, 0)
 }
 
+// HasStalledWithin reports whether, in the last duration, the local process was stalled for so long that others may suspect it.
+func (m *Monitor) HasStalledWithin(now, duration time.Duration) bool {
+	return m.getLateness(now) >= MinTimeout || m.stallEndedAt != 0 && now-m.stallEndedAt < duration
+}
+
 // GetRunningTime reads a clock that stops while a tick is overdue.
 func (m *Monitor) GetRunningTime(now time.Duration) time.Duration {
 	return now - m.stalledTime - m.getLateness(now)
@@ -88,7 +98,7 @@ func (m *Monitor) GetRunningTime(now time.Duration) time.Duration {
 // recordDelay takes a delay of the remote process of source, or of the local process if source is nil. It ignores
 // one far above MaxTimeout: that was a failure, which no timeout should have outlasted.
 func (m *Monitor) recordDelay(now, delay time.Duration, source *Detector) {
-	if delay*delayFactor <= MinTimeout || delay > delayFactor*MaxTimeout {
+	if delay <= StallThreshold || delay > delayFactor*MaxTimeout {
 		return
 	}
 	if source == nil {
@@ -106,7 +116,7 @@ func (m *Monitor) recordDelay(now, delay time.Duration, source *Detector) {
 
 func (m *Monitor) recordCommonDelay(now, delay time.Duration) {
 	m.commonDelay.recordDelay(now, delay)
-	if delay*delayFactor > MinTimeout {
+	if delay > StallThreshold {
 		m.contendedUntil = now + contentionMemory
 	}
 }

@@ -29,6 +29,7 @@ const (
 	CodeInvalid          = "invalid"
 	CodePermissionDenied = "permission_denied"
 	CodeReadOnly         = "read_only"
+	CodePatchFailed      = "patch_failed"
 )
 
 // Error is a failure of a function.

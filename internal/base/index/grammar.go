@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/tidwall/gjson"
 )
@@ -24,11 +25,14 @@ const wordCharacters = `\pL\pN\pM_@#-`
 var (
 	// A name does not start with a digit, as the index of an array does, and is not the $ of JSONPath.
 	namePatternText = `(?:(?:[\pL_@#]|\$[$` + wordCharacters + `])[$` + wordCharacters + `]*|` + quotedPattern + `)(?:\[\])?`
-	fieldPattern    = regexp.MustCompile(`^(?:` + namePatternText + `(?:\.` + namePatternText + `)*(?::nocase|:time|:utctime)?` +
-		`|(?:[./:` + wordCharacters + `]*|\*|` + quotedPattern + `):ref)$`)
-	keyPattern  = regexp.MustCompile(`^[./:+{}` + wordCharacters + `]+$`)
-	wordStart   = regexp.MustCompile(`^[\pL_]`)
-	datePattern = regexp.MustCompile(`^\d{4}-\d\d-\d\d$`)
+	// Compiling these two would add 1 ms to the start of every program.
+	getFieldPattern = sync.OnceValue(func() *regexp.Regexp {
+		return regexp.MustCompile(`^(?:` + namePatternText + `(?:\.` + namePatternText + `)*(?::nocase|:time|:utctime)?` +
+			`|(?:[./:` + wordCharacters + `]*|\*|` + quotedPattern + `):ref)$`)
+	})
+	getKeyPattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^[./:+{}` + wordCharacters + `]+$`) })
+	wordStart     = regexp.MustCompile(`^[\pL_]`)
+	datePattern   = regexp.MustCompile(`^\d{4}-\d\d-\d\d$`)
 
 	// foreignConstants are how other languages spell null, a boolean or a number, in lower case.
 	foreignConstants = []string{"null", "true", "false", "none", "nil", "undefined", "nan", "inf", "infinity"}
@@ -81,7 +85,7 @@ func (f *field) checkGrammar() error {
 		return fmt.Errorf("field %q is ambiguous: before cluster version 3, quotes are part of a name", f.text)
 	case !f.isStrict && strings.Contains(f.text, "[]"):
 		return fmt.Errorf("field %q is ambiguous: before cluster version 3, [] is part of a name", f.text)
-	case !fieldPattern.MatchString(f.text):
+	case !getFieldPattern().MatchString(f.text):
 		return fmt.Errorf(`field %q is ambiguous: it is one path, such as a.b or a[].b, without array indexes, functions or a direction; `+
 			`put a name in double quotes, as in "due date":time, if it starts with a digit or has other characters than letters, digits and _ - $ @ #`, f.text)
 	}
@@ -101,7 +105,7 @@ func (c *condition) checkOperand() error {
 		return nil
 	case isForeignConstant(text):
 		return fmt.Errorf("write null, true or false in lower case, or %s for the text", quoteLiteral(text))
-	case !isOrdering && keyPattern.MatchString(text) && (c.field.kind == referenceField || wordStart.MatchString(text)):
+	case !isOrdering && getKeyPattern().MatchString(text) && (c.field.kind == referenceField || wordStart.MatchString(text)):
 		return nil
 	}
 	return errOperandSyntax

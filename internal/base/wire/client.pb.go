@@ -28,6 +28,8 @@ const (
 	// Takes a shared advisory lock: writers of these keys wait until the transaction validates, prepares
 	// or releases, or hold_ms passes.
 	ReadMode_READ_MODE_HOLD ReadMode = 2
+	// Leaves out the objects that are moving, instead of waiting for them.
+	ReadMode_READ_MODE_OMIT_MOVING ReadMode = 3
 )
 
 // Enum value maps for ReadMode.
@@ -35,10 +37,12 @@ var (
 	ReadMode_name = map[int32]string{
 		0: "READ_MODE_PLAIN",
 		2: "READ_MODE_HOLD",
+		3: "READ_MODE_OMIT_MOVING",
 	}
 	ReadMode_value = map[string]int32{
-		"READ_MODE_PLAIN": 0,
-		"READ_MODE_HOLD":  2,
+		"READ_MODE_PLAIN":       0,
+		"READ_MODE_HOLD":        2,
+		"READ_MODE_OMIT_MOVING": 3,
 	}
 )
 
@@ -2293,10 +2297,11 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\aRelease\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x06R\vtransaction\x12\x16\n" +
 	"\x06shards\x18n \x03(\rR\x06shards\x12\x14\n" +
-	"\x05watch\x18\x0f \x01(\x06R\x05watchJ\x04\b\x02\x10\x03*9\n" +
+	"\x05watch\x18\x0f \x01(\x06R\x05watchJ\x04\b\x02\x10\x03*T\n" +
 	"\bReadMode\x12\x13\n" +
 	"\x0fREAD_MODE_PLAIN\x10\x00\x12\x12\n" +
-	"\x0eREAD_MODE_HOLD\x10\x02\"\x04\b\x01\x10\x01B6Z4github.com/dalmoor-freight/qgraph/internal/base/wireb\x06proto3"
+	"\x0eREAD_MODE_HOLD\x10\x02\x12\x19\n" +
+	"\x15READ_MODE_OMIT_MOVING\x10\x03\"\x04\b\x01\x10\x01B6Z4github.com/dalmoor-freight/qgraph/internal/base/wireb\x06proto3"
 
 var (
 	file_qgraph_wire_v1_client_proto_rawDescOnce sync.Once

@@ -256,7 +256,8 @@ type LockGrant struct {
 	// Further requests that write key should go to the leader of its shard. A client without routes uses the address.
 	Key               string   `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
 	LeaderHttpAddress string   `protobuf:"bytes,8,opt,name=leader_http_address,json=leaderHttpAddress,proto3" json:"leader_http_address,omitempty"`
-	StaleKeys         []string `protobuf:"bytes,9,rep,name=stale_keys,json=staleKeys,proto3" json:"stale_keys,omitempty"` // of objects that may have changed and are not among the items; a run must read them
+	LeaderAddress     string   `protobuf:"bytes,10,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"` // only in a redirect
+	StaleKeys         []string `protobuf:"bytes,9,rep,name=stale_keys,json=staleKeys,proto3" json:"stale_keys,omitempty"`              // of objects that may have changed and are not among the items; a run must read them
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -340,6 +341,13 @@ func (x *LockGrant) GetLeaderHttpAddress() string {
 	return ""
 }
 
+func (x *LockGrant) GetLeaderAddress() string {
+	if x != nil {
+		return x.LeaderAddress
+	}
+	return ""
+}
+
 func (x *LockGrant) GetStaleKeys() []string {
 	if x != nil {
 		return x.StaleKeys
@@ -361,8 +369,10 @@ type ShardLock struct {
 	RedirectThreshold uint32 `protobuf:"varint,8,opt,name=redirect_threshold,json=redirectThreshold,proto3" json:"redirect_threshold,omitempty"`
 	IsSlow            bool   `protobuf:"varint,20,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`       // the transaction's function takes long
 	MayYield          bool   `protobuf:"varint,21,opt,name=may_yield,json=mayYield,proto3" json:"may_yield,omitempty"` // the request is refused with CODE_LOCKED instead of waiting for a slow lock
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The request does not wait for a moving object other than keys[0]. Its item then has only a key.
+	OmitsMoving   bool `protobuf:"varint,22,opt,name=omits_moving,json=omitsMoving,proto3" json:"omits_moving,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardLock) Reset() {
@@ -458,6 +468,13 @@ func (x *ShardLock) GetMayYield() bool {
 	return false
 }
 
+func (x *ShardLock) GetOmitsMoving() bool {
+	if x != nil {
+		return x.OmitsMoving
+	}
+	return false
+}
+
 var File_qgraph_wire_v1_lock_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_lock_proto_rawDesc = "" +
@@ -486,7 +503,7 @@ const file_qgraph_wire_v1_lock_proto_rawDesc = "" +
 	"\vScannedPage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12/\n" +
 	"\x05range\x18\x02 \x01(\v2\x19.qgraph.wire.v1.RangeReadR\x05range\x12*\n" +
-	"\x05items\x18\x03 \x03(\v2\x14.qgraph.wire.v1.ItemR\x05items\"\xe6\x01\n" +
+	"\x05items\x18\x03 \x03(\v2\x14.qgraph.wire.v1.ItemR\x05items\"\x8d\x02\n" +
 	"\tLockGrant\x12\x12\n" +
 	"\x04lock\x18\x01 \x01(\x06R\x04lock\x12\x19\n" +
 	"\blease_us\x18\x02 \x01(\rR\aleaseUs\x12\x18\n" +
@@ -494,9 +511,11 @@ const file_qgraph_wire_v1_lock_proto_rawDesc = "" +
 	"\x06shards\x18\x04 \x03(\rR\x06shards\x12\x17\n" +
 	"\await_us\x18\x05 \x01(\rR\x06waitUs\x12\x10\n" +
 	"\x03key\x18\x06 \x01(\tR\x03key\x12.\n" +
-	"\x13leader_http_address\x18\b \x01(\tR\x11leaderHttpAddress\x12\x1d\n" +
+	"\x13leader_http_address\x18\b \x01(\tR\x11leaderHttpAddress\x12%\n" +
+	"\x0eleader_address\x18\n" +
+	" \x01(\tR\rleaderAddress\x12\x1d\n" +
 	"\n" +
-	"stale_keys\x18\t \x03(\tR\tstaleKeys\"\xbd\x02\n" +
+	"stale_keys\x18\t \x03(\tR\tstaleKeys\"\xe0\x02\n" +
 	"\tShardLock\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x06R\vtransaction\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x04R\bpriority\x12\x12\n" +
@@ -506,7 +525,8 @@ const file_qgraph_wire_v1_lock_proto_rawDesc = "" +
 	"\x0fhas_other_locks\x18\x06 \x01(\bR\rhasOtherLocks\x12-\n" +
 	"\x12redirect_threshold\x18\b \x01(\rR\x11redirectThreshold\x12\x17\n" +
 	"\ais_slow\x18\x14 \x01(\bR\x06isSlow\x12\x1b\n" +
-	"\tmay_yield\x18\x15 \x01(\bR\bmayYieldJ\x04\b\a\x10\bB6Z4github.com/dalmoor-freight/qgraph/internal/base/wireb\x06proto3"
+	"\tmay_yield\x18\x15 \x01(\bR\bmayYield\x12!\n" +
+	"\fomits_moving\x18\x16 \x01(\bR\vomitsMovingJ\x04\b\a\x10\bB6Z4github.com/dalmoor-freight/qgraph/internal/base/wireb\x06proto3"
 
 var (
 	file_qgraph_wire_v1_lock_proto_rawDescOnce sync.Once

@@ -109,6 +109,7 @@ func (m *LockGrant) CloneVT() *LockGrant {
 	r.WaitUs = m.WaitUs
 	r.Key = m.Key
 	r.LeaderHttpAddress = m.LeaderHttpAddress
+	r.LeaderAddress = m.LeaderAddress
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -148,6 +149,7 @@ func (m *ShardLock) CloneVT() *ShardLock {
 	r.RedirectThreshold = m.RedirectThreshold
 	r.IsSlow = m.IsSlow
 	r.MayYield = m.MayYield
+	r.OmitsMoving = m.OmitsMoving
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -402,6 +404,13 @@ func (m *LockGrant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LeaderAddress) > 0 {
+		i -= len(m.LeaderAddress)
+		copy(dAtA[i:], m.LeaderAddress)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LeaderAddress)))
+		i--
+		dAtA[i] = 0x52
+	}
 	if len(m.StaleKeys) > 0 {
 		for iNdEx := len(m.StaleKeys) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.StaleKeys[iNdEx])
@@ -502,6 +511,18 @@ func (m *ShardLock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OmitsMoving {
+		i--
+		if m.OmitsMoving {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.MayYield {
 		i--
@@ -715,6 +736,10 @@ func (m *LockGrant) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	l = len(m.LeaderAddress)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -754,6 +779,9 @@ func (m *ShardLock) SizeVT() (n int) {
 		n += 3
 	}
 	if m.MayYield {
+		n += 3
+	}
+	if m.OmitsMoving {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -1621,6 +1649,42 @@ func (m *LockGrant) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.StaleKeys = append(m.StaleKeys, stringValue)
 			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderAddress", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.LeaderAddress = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1872,6 +1936,26 @@ func (m *ShardLock) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MayYield = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitsMoving", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitsMoving = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -209,19 +209,21 @@ func (AttemptState) EnumDescriptor() ([]byte, []int) {
 type PeerBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The link header; see package link.
-	Incarnation       uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	TargetIncarnation uint64 `protobuf:"fixed64,2,opt,name=target_incarnation,json=targetIncarnation,proto3" json:"target_incarnation,omitempty"`
-	Sequence          uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Round             uint64 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
-	EchoedRound       uint64 `protobuf:"varint,5,opt,name=echoed_round,json=echoedRound,proto3" json:"echoed_round,omitempty"`
-	Ping              bool   `protobuf:"varint,6,opt,name=ping,proto3" json:"ping,omitempty"`
-	Resync            bool   `protobuf:"varint,7,opt,name=resync,proto3" json:"resync,omitempty"`
-	Unreachable       bool   `protobuf:"varint,8,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
-	Degraded          bool   `protobuf:"varint,9,opt,name=degraded,proto3" json:"degraded,omitempty"`
-	SlowdownPercent   uint32 `protobuf:"varint,120,opt,name=slowdown_percent,json=slowdownPercent,proto3" json:"slowdown_percent,omitempty"` // the sender's commit latency, relative to that without background work; 0: unknown
-	NeedsRepair       bool   `protobuf:"varint,122,opt,name=needs_repair,json=needsRepair,proto3" json:"needs_repair,omitempty"`             // the sender has returned, or one of its voters needs a checkpoint
-	SessionCount      uint32 `protobuf:"varint,53,opt,name=session_count,json=sessionCount,proto3" json:"session_count,omitempty"`           // of the sender; not sent to a replication peer
-	Time              uint64 `protobuf:"varint,10,opt,name=time,proto3" json:"time,omitempty"`
+	Incarnation          uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	TargetIncarnation    uint64 `protobuf:"fixed64,2,opt,name=target_incarnation,json=targetIncarnation,proto3" json:"target_incarnation,omitempty"`
+	Sequence             uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Round                uint64 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
+	EchoedRound          uint64 `protobuf:"varint,5,opt,name=echoed_round,json=echoedRound,proto3" json:"echoed_round,omitempty"`
+	Ping                 bool   `protobuf:"varint,6,opt,name=ping,proto3" json:"ping,omitempty"`
+	Resync               bool   `protobuf:"varint,7,opt,name=resync,proto3" json:"resync,omitempty"`
+	Unreachable          bool   `protobuf:"varint,8,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
+	Degraded             bool   `protobuf:"varint,9,opt,name=degraded,proto3" json:"degraded,omitempty"`
+	SlowdownPercent      uint32 `protobuf:"varint,120,opt,name=slowdown_percent,json=slowdownPercent,proto3" json:"slowdown_percent,omitempty"`                  // the sender's commit latency, relative to that without background work; 0: unknown
+	NeedsRepair          bool   `protobuf:"varint,122,opt,name=needs_repair,json=needsRepair,proto3" json:"needs_repair,omitempty"`                              // the sender has returned, or one of its voters needs a checkpoint
+	OversizedCommitBytes uint32 `protobuf:"varint,123,opt,name=oversized_commit_bytes,json=oversizedCommitBytes,proto3" json:"oversized_commit_bytes,omitempty"` // of the commit that the sender coordinates; see package scheduler
+	TurnRequestedAt      uint64 `protobuf:"varint,124,opt,name=turn_requested_at,json=turnRequestedAt,proto3" json:"turn_requested_at,omitempty"`                // the cluster time since which such a commit has waited for other servers; 0: none
+	SessionCount         uint32 `protobuf:"varint,53,opt,name=session_count,json=sessionCount,proto3" json:"session_count,omitempty"`                            // of the sender; not sent to a replication peer
+	Time                 uint64 `protobuf:"varint,10,opt,name=time,proto3" json:"time,omitempty"`
 	// The sender's commit clock; see package committime.
 	HighestTime         uint64                      `protobuf:"varint,12,opt,name=highest_time,json=highestTime,proto3" json:"highest_time,omitempty"`
 	HighestCommitTime   uint64                      `protobuf:"varint,13,opt,name=highest_commit_time,json=highestCommitTime,proto3" json:"highest_commit_time,omitempty"`
@@ -378,6 +380,20 @@ func (x *PeerBatch) GetNeedsRepair() bool {
 		return x.NeedsRepair
 	}
 	return false
+}
+
+func (x *PeerBatch) GetOversizedCommitBytes() uint32 {
+	if x != nil {
+		return x.OversizedCommitBytes
+	}
+	return 0
+}
+
+func (x *PeerBatch) GetTurnRequestedAt() uint64 {
+	if x != nil {
+		return x.TurnRequestedAt
+	}
+	return 0
 }
 
 func (x *PeerBatch) GetSessionCount() uint32 {
@@ -2709,7 +2725,7 @@ var File_qgraph_wire_v1_peer_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19qgraph/wire/v1/peer.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/affinity.proto\x1a qgraph/wire/v1/transaction.proto\x1a\x1aqgraph/wire/v1/index.proto\x1a\x1bqgraph/wire/v1/layout.proto\x1a\x19qgraph/wire/v1/call.proto\x1a\x1fqgraph/wire/v1/change_log.proto\x1a\x1bqgraph/wire/v1/client.proto\x1a\x19qgraph/wire/v1/feed.proto\x1a\x19qgraph/wire/v1/lock.proto\x1a\x1dqgraph/wire/v1/snapshot.proto\x1a\x19qgraph/wire/v1/view.proto\x1a\x1aqgraph/wire/v1/watch.proto\"\xdc\x15\n" +
+	"\x19qgraph/wire/v1/peer.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/affinity.proto\x1a qgraph/wire/v1/transaction.proto\x1a\x1aqgraph/wire/v1/index.proto\x1a\x1bqgraph/wire/v1/layout.proto\x1a\x19qgraph/wire/v1/call.proto\x1a\x1fqgraph/wire/v1/change_log.proto\x1a\x1bqgraph/wire/v1/client.proto\x1a\x19qgraph/wire/v1/feed.proto\x1a\x19qgraph/wire/v1/lock.proto\x1a\x1dqgraph/wire/v1/snapshot.proto\x1a\x19qgraph/wire/v1/view.proto\x1a\x1aqgraph/wire/v1/watch.proto\"\xbe\x16\n" +
 	"\tPeerBatch\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12-\n" +
 	"\x12target_incarnation\x18\x02 \x01(\x06R\x11targetIncarnation\x12\x1a\n" +
@@ -2721,7 +2737,9 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\vunreachable\x18\b \x01(\bR\vunreachable\x12\x1a\n" +
 	"\bdegraded\x18\t \x01(\bR\bdegraded\x12)\n" +
 	"\x10slowdown_percent\x18x \x01(\rR\x0fslowdownPercent\x12!\n" +
-	"\fneeds_repair\x18z \x01(\bR\vneedsRepair\x12#\n" +
+	"\fneeds_repair\x18z \x01(\bR\vneedsRepair\x124\n" +
+	"\x16oversized_commit_bytes\x18{ \x01(\rR\x14oversizedCommitBytes\x12*\n" +
+	"\x11turn_requested_at\x18| \x01(\x04R\x0fturnRequestedAt\x12#\n" +
 	"\rsession_count\x185 \x01(\rR\fsessionCount\x12\x12\n" +
 	"\x04time\x18\n" +
 	" \x01(\x04R\x04time\x12!\n" +

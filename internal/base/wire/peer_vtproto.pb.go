@@ -37,6 +37,8 @@ func (m *PeerBatch) CloneVT() *PeerBatch {
 	r.Degraded = m.Degraded
 	r.SlowdownPercent = m.SlowdownPercent
 	r.NeedsRepair = m.NeedsRepair
+	r.OversizedCommitBytes = m.OversizedCommitBytes
+	r.TurnRequestedAt = m.TurnRequestedAt
 	r.SessionCount = m.SessionCount
 	r.Time = m.Time
 	r.HighestTime = m.HighestTime
@@ -955,6 +957,20 @@ func (m *PeerBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.TurnRequestedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TurnRequestedAt))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.OversizedCommitBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OversizedCommitBytes))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.NeedsRepair {
 		i--
@@ -3810,6 +3826,12 @@ func (m *PeerBatch) SizeVT() (n int) {
 	if m.NeedsRepair {
 		n += 3
 	}
+	if m.OversizedCommitBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OversizedCommitBytes))
+	}
+	if m.TurnRequestedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TurnRequestedAt))
+	}
 	if m.Epoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Epoch))
 	}
@@ -6218,6 +6240,44 @@ func (m *PeerBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NeedsRepair = bool(v != 0)
+		case 123:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OversizedCommitBytes", wireType)
+			}
+			m.OversizedCommitBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OversizedCommitBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 124:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TurnRequestedAt", wireType)
+			}
+			m.TurnRequestedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TurnRequestedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)

@@ -57,12 +57,32 @@ func SelectHigherFence(first, second *RemoteCluster) *RemoteCluster {
 // DescribeAsRemote returns what another cluster stores about this one.
 func (l *Layout) DescribeAsRemote() *RemoteCluster {
 	remote := &RemoteCluster{Id: l.ClusterId, Term: l.ClusterRole.GetTerm(), FaultTolerance: l.FaultTolerance, AncestorIds: l.AncestorClusterIds}
+	remote.Unfenced = l.ClusterRole.GetSuccession().ListUnfenced()
 	for _, server := range l.Servers {
 		if !l.IsForgotten(server.Id) {
 			remote.Addresses = append(remote.Addresses, server.Address)
 		}
 	}
 	return remote
+}
+
+// ListUnfenced returns copies of the former primaries that the cluster still has to fence, the last one first (R3). s may be nil.
+func (s *Succession) ListUnfenced() (unfenced []*RemoteCluster) {
+	clusters := s.GetEarlierUnfenced()
+	if s.GetFormer() != nil && !s.IsFenced {
+		clusters = slices.Concat([]*RemoteCluster{s.Former}, clusters)
+	}
+	for _, cluster := range clusters {
+		cluster = cluster.CloneVT()
+		cluster.Unfenced, unfenced = nil, append(unfenced, cluster)
+	}
+	return unfenced
+}
+
+// EndFencing removes the cluster with clusterID from ListUnfenced.
+func (s *Succession) EndFencing(clusterID uint64) {
+	s.IsFenced = s.IsFenced || s.Former.GetId() == clusterID
+	s.EarlierUnfenced = slices.DeleteFunc(s.EarlierUnfenced, func(cluster *RemoteCluster) bool { return cluster.Id == clusterID })
 }
 
 // NewDefaultRetention returns the limits that apply unless an operator chooses others.

@@ -26,7 +26,7 @@ type ClusterRole struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ChangeCount   uint64                 `protobuf:"varint,1,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
 	RequestId     uint64                 `protobuf:"fixed64,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"` // of the last ClusterRoleChange
-	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`                             // each promotion takes one above all that it knows of
+	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`                             // each promotion takes its Unix time in ms, or one above all that it knows of
 	IsPaused      bool                   `protobuf:"varint,4,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`     // a planned switch has begun: no replicated object changes, but reads and the feed are served
 	Pairing       *Pairing               `protobuf:"bytes,5,opt,name=pairing,proto3" json:"pairing,omitempty"`                        // set if and only if the cluster is a standby
 	Succession    *Succession            `protobuf:"bytes,6,opt,name=succession,proto3" json:"succession,omitempty"`                  // the cluster's last promotion
@@ -114,6 +114,7 @@ type RemoteCluster struct {
 	Addresses      []string               `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	FaultTolerance uint32                 `protobuf:"varint,4,opt,name=fault_tolerance,json=faultTolerance,proto3" json:"fault_tolerance,omitempty"`
 	AncestorIds    []uint64               `protobuf:"fixed64,5,rep,packed,name=ancestor_ids,json=ancestorIds,proto3" json:"ancestor_ids,omitempty"` // see Layout
+	Unfenced       []*RemoteCluster       `protobuf:"bytes,6,rep,name=unfenced,proto3" json:"unfenced,omitempty"`                                   // the clusters that it still has to fence, without this field
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -179,6 +180,13 @@ func (x *RemoteCluster) GetFaultTolerance() uint32 {
 func (x *RemoteCluster) GetAncestorIds() []uint64 {
 	if x != nil {
 		return x.AncestorIds
+	}
+	return nil
+}
+
+func (x *RemoteCluster) GetUnfenced() []*RemoteCluster {
+	if x != nil {
+		return x.Unfenced
 	}
 	return nil
 }
@@ -254,14 +262,15 @@ func (x *Pairing) GetDiscardsData() bool {
 
 // Succession is a promotion of a standby, or of a fenced cluster.
 type Succession struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Former        *RemoteCluster         `protobuf:"bytes,1,opt,name=former,proto3" json:"former,omitempty"`
-	LastCursor    string                 `protobuf:"bytes,2,opt,name=last_cursor,json=lastCursor,proto3" json:"last_cursor,omitempty"`       // in the former primary's feed: this cluster has exactly the transactions through it
-	CurrentAtMs   int64                  `protobuf:"varint,3,opt,name=current_at_ms,json=currentAtMs,proto3" json:"current_at_ms,omitempty"` // see StandbyProgress
-	FirstCursor   string                 `protobuf:"bytes,4,opt,name=first_cursor,json=firstCursor,proto3" json:"first_cursor,omitempty"`    // set after a planned switch: this cluster's cursor of the same state as last_cursor
-	IsFenced      bool                   `protobuf:"varint,5,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`            // all but F servers of the former primary have saved the fence, or the operator has forgotten it
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Former          *RemoteCluster         `protobuf:"bytes,1,opt,name=former,proto3" json:"former,omitempty"`
+	LastCursor      string                 `protobuf:"bytes,2,opt,name=last_cursor,json=lastCursor,proto3" json:"last_cursor,omitempty"`                // in the former primary's feed: this cluster has exactly the transactions through it
+	CurrentAtMs     int64                  `protobuf:"varint,3,opt,name=current_at_ms,json=currentAtMs,proto3" json:"current_at_ms,omitempty"`          // see StandbyProgress
+	FirstCursor     string                 `protobuf:"bytes,4,opt,name=first_cursor,json=firstCursor,proto3" json:"first_cursor,omitempty"`             // set after a planned switch: this cluster's cursor of the same state as last_cursor
+	IsFenced        bool                   `protobuf:"varint,5,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`                     // all but F servers of the former primary have saved the fence, or the operator has forgotten it
+	EarlierUnfenced []*RemoteCluster       `protobuf:"bytes,6,rep,name=earlier_unfenced,json=earlierUnfenced,proto3" json:"earlier_unfenced,omitempty"` // the other clusters that this one still has to fence
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Succession) Reset() {
@@ -327,6 +336,13 @@ func (x *Succession) GetIsFenced() bool {
 		return x.IsFenced
 	}
 	return false
+}
+
+func (x *Succession) GetEarlierUnfenced() []*RemoteCluster {
+	if x != nil {
+		return x.EarlierUnfenced
+	}
+	return nil
 }
 
 // ClusterRoleChange replaces a ClusterRole that has the same change_count, and raises that. A repeated copy succeeds
@@ -483,18 +499,19 @@ const file_qgraph_wire_v1_standby_proto_rawDesc = "" +
 	"\apairing\x18\x05 \x01(\v2\x17.qgraph.wire.v1.PairingR\apairing\x12:\n" +
 	"\n" +
 	"succession\x18\x06 \x01(\v2\x1a.qgraph.wire.v1.SuccessionR\n" +
-	"succession\"\x9d\x01\n" +
+	"succession\"\xd8\x01\n" +
 	"\rRemoteCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1c\n" +
 	"\taddresses\x18\x03 \x03(\tR\taddresses\x12'\n" +
 	"\x0ffault_tolerance\x18\x04 \x01(\rR\x0efaultTolerance\x12!\n" +
-	"\fancestor_ids\x18\x05 \x03(\x06R\vancestorIds\"\x9a\x01\n" +
+	"\fancestor_ids\x18\x05 \x03(\x06R\vancestorIds\x129\n" +
+	"\bunfenced\x18\x06 \x03(\v2\x1d.qgraph.wire.v1.RemoteClusterR\bunfenced\"\x9a\x01\n" +
 	"\aPairing\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x127\n" +
 	"\aprimary\x18\x02 \x01(\v2\x1d.qgraph.wire.v1.RemoteClusterR\aprimary\x12!\n" +
 	"\ffirst_cursor\x18\x03 \x01(\tR\vfirstCursor\x12#\n" +
-	"\rdiscards_data\x18\x04 \x01(\bR\fdiscardsData\"\xc8\x01\n" +
+	"\rdiscards_data\x18\x04 \x01(\bR\fdiscardsData\"\x92\x02\n" +
 	"\n" +
 	"Succession\x125\n" +
 	"\x06former\x18\x01 \x01(\v2\x1d.qgraph.wire.v1.RemoteClusterR\x06former\x12\x1f\n" +
@@ -502,7 +519,8 @@ const file_qgraph_wire_v1_standby_proto_rawDesc = "" +
 	"lastCursor\x12\"\n" +
 	"\rcurrent_at_ms\x18\x03 \x01(\x03R\vcurrentAtMs\x12!\n" +
 	"\ffirst_cursor\x18\x04 \x01(\tR\vfirstCursor\x12\x1b\n" +
-	"\tis_fenced\x18\x05 \x01(\bR\bisFenced\"y\n" +
+	"\tis_fenced\x18\x05 \x01(\bR\bisFenced\x12H\n" +
+	"\x10earlier_unfenced\x18\x06 \x03(\v2\x1d.qgraph.wire.v1.RemoteClusterR\x0fearlierUnfenced\"y\n" +
 	"\x11ClusterRoleChange\x12/\n" +
 	"\x04role\x18\x01 \x01(\v2\x1b.qgraph.wire.v1.ClusterRoleR\x04role\x123\n" +
 	"\x05fence\x18\x02 \x01(\v2\x1d.qgraph.wire.v1.RemoteClusterR\x05fence\"\xd5\x01\n" +
@@ -539,15 +557,17 @@ var file_qgraph_wire_v1_standby_proto_goTypes = []any{
 var file_qgraph_wire_v1_standby_proto_depIdxs = []int32{
 	2, // 0: qgraph.wire.v1.ClusterRole.pairing:type_name -> qgraph.wire.v1.Pairing
 	3, // 1: qgraph.wire.v1.ClusterRole.succession:type_name -> qgraph.wire.v1.Succession
-	1, // 2: qgraph.wire.v1.Pairing.primary:type_name -> qgraph.wire.v1.RemoteCluster
-	1, // 3: qgraph.wire.v1.Succession.former:type_name -> qgraph.wire.v1.RemoteCluster
-	0, // 4: qgraph.wire.v1.ClusterRoleChange.role:type_name -> qgraph.wire.v1.ClusterRole
-	1, // 5: qgraph.wire.v1.ClusterRoleChange.fence:type_name -> qgraph.wire.v1.RemoteCluster
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	1, // 2: qgraph.wire.v1.RemoteCluster.unfenced:type_name -> qgraph.wire.v1.RemoteCluster
+	1, // 3: qgraph.wire.v1.Pairing.primary:type_name -> qgraph.wire.v1.RemoteCluster
+	1, // 4: qgraph.wire.v1.Succession.former:type_name -> qgraph.wire.v1.RemoteCluster
+	1, // 5: qgraph.wire.v1.Succession.earlier_unfenced:type_name -> qgraph.wire.v1.RemoteCluster
+	0, // 6: qgraph.wire.v1.ClusterRoleChange.role:type_name -> qgraph.wire.v1.ClusterRole
+	1, // 7: qgraph.wire.v1.ClusterRoleChange.fence:type_name -> qgraph.wire.v1.RemoteCluster
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_standby_proto_init() }

@@ -61,6 +61,13 @@ func (m *RemoteCluster) CloneVT() *RemoteCluster {
 		copy(tmpContainer, rhs)
 		r.AncestorIds = tmpContainer
 	}
+	if rhs := m.Unfenced; rhs != nil {
+		tmpContainer := make([]*RemoteCluster, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Unfenced = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -102,6 +109,13 @@ func (m *Succession) CloneVT() *Succession {
 	r.CurrentAtMs = m.CurrentAtMs
 	r.FirstCursor = m.FirstCursor
 	r.IsFenced = m.IsFenced
+	if rhs := m.EarlierUnfenced; rhs != nil {
+		tmpContainer := make([]*RemoteCluster, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.EarlierUnfenced = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -262,6 +276,18 @@ func (m *RemoteCluster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Unfenced) > 0 {
+		for iNdEx := len(m.Unfenced) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Unfenced[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
 	if len(m.AncestorIds) > 0 {
 		for iNdEx := len(m.AncestorIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -393,6 +419,18 @@ func (m *Succession) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.EarlierUnfenced) > 0 {
+		for iNdEx := len(m.EarlierUnfenced) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.EarlierUnfenced[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+		}
 	}
 	if m.IsFenced {
 		i--
@@ -610,6 +648,12 @@ func (m *RemoteCluster) SizeVT() (n int) {
 	if len(m.AncestorIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.AncestorIds)*8)) + len(m.AncestorIds)*8
 	}
+	if len(m.Unfenced) > 0 {
+		for _, e := range m.Unfenced {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -661,6 +705,12 @@ func (m *Succession) SizeVT() (n int) {
 	}
 	if m.IsFenced {
 		n += 2
+	}
+	if len(m.EarlierUnfenced) > 0 {
+		for _, e := range m.EarlierUnfenced {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1070,6 +1120,40 @@ func (m *RemoteCluster) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field AncestorIds", wireType)
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unfenced", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Unfenced = append(m.Unfenced, &RemoteCluster{})
+			if err := m.Unfenced[len(m.Unfenced)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1430,6 +1514,40 @@ func (m *Succession) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsFenced = bool(v != 0)
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierUnfenced", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EarlierUnfenced = append(m.EarlierUnfenced, &RemoteCluster{})
+			if err := m.EarlierUnfenced[len(m.EarlierUnfenced)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

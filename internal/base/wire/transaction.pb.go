@@ -1770,28 +1770,32 @@ func (x *BatchMember) GetAnnotation() string {
 
 // Commit is one attempt to commit a transaction.
 type Commit struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	AttemptTime      uint64                 `protobuf:"varint,1,opt,name=attempt_time,json=attemptTime,proto3" json:"attempt_time,omitempty"`
-	AttemptNonce     uint64                 `protobuf:"fixed64,2,opt,name=attempt_nonce,json=attemptNonce,proto3" json:"attempt_nonce,omitempty"`
-	AttemptSecret    uint64                 `protobuf:"fixed64,11,opt,name=attempt_secret,json=attemptSecret,proto3" json:"attempt_secret,omitempty"`            // from which attempt_nonce is derived (S16); the front end removes it
-	Transaction      uint64                 `protobuf:"fixed64,3,opt,name=transaction,proto3" json:"transaction,omitempty"`                                      // random, nonzero, the same in every attempt
-	Priority         uint64                 `protobuf:"varint,4,opt,name=priority,proto3" json:"priority,omitempty"`                                             // the time of the first attempt; lower is older
-	RetryCount       uint32                 `protobuf:"varint,5,opt,name=retry_count,json=retryCount,proto3" json:"retry_count,omitempty"`                       // earlier attempts that failed with CODE_RETRY; extends the timeouts
-	Parts            []*Part                `protobuf:"bytes,6,rep,name=parts,proto3" json:"parts,omitempty"`                                                    // ascending by shard
-	BackgroundCostUs uint32                 `protobuf:"varint,120,opt,name=background_cost_us,json=backgroundCostUs,proto3" json:"background_cost_us,omitempty"` // set by the front end: the coordinator may spread its messages over this cost
-	IsMaintenance    bool                   `protobuf:"varint,40,opt,name=is_maintenance,json=isMaintenance,proto3" json:"is_maintenance,omitempty"`             // set by the session server, from the session's Hello: it may commit during a restore
-	IsDirect         bool                   `protobuf:"varint,7,opt,name=is_direct,json=isDirect,proto3" json:"is_direct,omitempty"`                             // the receiver is expected to lead a hot object of the attempt
-	HasAdvisoryLock  bool                   `protobuf:"varint,110,opt,name=has_advisory_lock,json=hasAdvisoryLock,proto3" json:"has_advisory_lock,omitempty"`    // set by the front end that has granted it
-	LockPriority     uint64                 `protobuf:"varint,111,opt,name=lock_priority,json=lockPriority,proto3" json:"lock_priority,omitempty"`               // of that lock; the front end replaces it
-	SkipsCache       bool                   `protobuf:"varint,8,opt,name=skips_cache,json=skipsCache,proto3" json:"skips_cache,omitempty"`                       // the client will not cache the writes, so it needs no invalidations for them
-	GroupChanges     []*GroupChange         `protobuf:"bytes,9,rep,name=group_changes,json=groupChanges,proto3" json:"group_changes,omitempty"`                  // at most one per key
-	CatalogVersion   uint64                 `protobuf:"varint,50,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`          // of the client's IndexedPrefixes; the front end replaces it by its own (H9)
-	IsBatch          bool                   `protobuf:"varint,51,opt,name=is_batch,json=isBatch,proto3" json:"is_batch,omitempty"`                               // has the writes of several transactions
-	RetainingShard   *uint32                `protobuf:"varint,10,opt,name=retaining_shard,json=retainingShard,proto3,oneof" json:"retaining_shard,omitempty"`    // one of the client's parts (M3); by default its first (P7)
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	AttemptTime       uint64                 `protobuf:"varint,1,opt,name=attempt_time,json=attemptTime,proto3" json:"attempt_time,omitempty"`
+	AttemptNonce      uint64                 `protobuf:"fixed64,2,opt,name=attempt_nonce,json=attemptNonce,proto3" json:"attempt_nonce,omitempty"`
+	AttemptSecret     uint64                 `protobuf:"fixed64,11,opt,name=attempt_secret,json=attemptSecret,proto3" json:"attempt_secret,omitempty"`            // from which attempt_nonce is derived (S16); the front end removes it
+	Transaction       uint64                 `protobuf:"fixed64,3,opt,name=transaction,proto3" json:"transaction,omitempty"`                                      // random, nonzero, the same in every attempt
+	Priority          uint64                 `protobuf:"varint,4,opt,name=priority,proto3" json:"priority,omitempty"`                                             // the time of the first attempt; lower is older
+	RetryCount        uint32                 `protobuf:"varint,5,opt,name=retry_count,json=retryCount,proto3" json:"retry_count,omitempty"`                       // earlier attempts that failed with CODE_RETRY; extends the timeouts
+	Parts             []*Part                `protobuf:"bytes,6,rep,name=parts,proto3" json:"parts,omitempty"`                                                    // ascending by shard
+	BackgroundCostUs  uint32                 `protobuf:"varint,120,opt,name=background_cost_us,json=backgroundCostUs,proto3" json:"background_cost_us,omitempty"` // set by the front end: the coordinator may spread its messages over this cost
+	IsMaintenance     bool                   `protobuf:"varint,40,opt,name=is_maintenance,json=isMaintenance,proto3" json:"is_maintenance,omitempty"`             // set by the session server, from the session's Hello: it may commit during a restore
+	WaivesMaintenance bool                   `protobuf:"varint,41,opt,name=waives_maintenance,json=waivesMaintenance,proto3" json:"waives_maintenance,omitempty"` // the session server leaves is_maintenance unset
+	IsDirect          bool                   `protobuf:"varint,7,opt,name=is_direct,json=isDirect,proto3" json:"is_direct,omitempty"`                             // the receiver is expected to lead a hot object of the attempt
+	HasAdvisoryLock   bool                   `protobuf:"varint,110,opt,name=has_advisory_lock,json=hasAdvisoryLock,proto3" json:"has_advisory_lock,omitempty"`    // set by the front end that has granted it
+	LockPriority      uint64                 `protobuf:"varint,111,opt,name=lock_priority,json=lockPriority,proto3" json:"lock_priority,omitempty"`               // of that lock; the front end replaces it
+	SkipsCache        bool                   `protobuf:"varint,8,opt,name=skips_cache,json=skipsCache,proto3" json:"skips_cache,omitempty"`                       // the client will not cache the writes, so it needs no invalidations for them
+	GroupChanges      []*GroupChange         `protobuf:"bytes,9,rep,name=group_changes,json=groupChanges,proto3" json:"group_changes,omitempty"`                  // at most one per key
+	CatalogVersion    uint64                 `protobuf:"varint,50,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`          // of the client's IndexedPrefixes; the front end replaces it by its own (H9)
+	IsBatch           bool                   `protobuf:"varint,51,opt,name=is_batch,json=isBatch,proto3" json:"is_batch,omitempty"`                               // has the writes of several transactions
+	RetainingShard    *uint32                `protobuf:"varint,10,opt,name=retaining_shard,json=retainingShard,proto3,oneof" json:"retaining_shard,omitempty"`    // one of the client's parts (M3); by default its first (P7)
 	// An attempt that carries several transactions has one of these. It needs members if Response.retains_changes.
 	Members      []*BatchMember `protobuf:"bytes,170,rep,name=members,proto3" json:"members,omitempty"` // in serial order
 	OmitsMembers bool           `protobuf:"varint,171,opt,name=omits_members,json=omitsMembers,proto3" json:"omits_members,omitempty"`
-	Annotation   string         `protobuf:"bytes,173,opt,name=annotation,proto3" json:"annotation,omitempty"` // the caller's text for the change feed; with members, theirs apply instead
+	// Makes the front end look for a unique violation before it ends the commit's advisory lock. After any refusal, the
+	// client must end that lock itself.
+	ChecksUniquenessFirst bool   `protobuf:"varint,190,opt,name=checks_uniqueness_first,json=checksUniquenessFirst,proto3" json:"checks_uniqueness_first,omitempty"`
+	Annotation            string `protobuf:"bytes,173,opt,name=annotation,proto3" json:"annotation,omitempty"` // the caller's text for the change feed; with members, theirs apply instead
 	// Only a server's call worker sets these.
 	Principal       string `protobuf:"bytes,172,opt,name=principal,proto3" json:"principal,omitempty"`                                     // the caller, if the attempt has one transaction
 	ReturnsVersions bool   `protobuf:"varint,141,opt,name=returns_versions,json=returnsVersions,proto3" json:"returns_versions,omitempty"` // if the front end changes the parts, Response.items has each put's version and location
@@ -1893,6 +1897,13 @@ func (x *Commit) GetIsMaintenance() bool {
 	return false
 }
 
+func (x *Commit) GetWaivesMaintenance() bool {
+	if x != nil {
+		return x.WaivesMaintenance
+	}
+	return false
+}
+
 func (x *Commit) GetIsDirect() bool {
 	if x != nil {
 		return x.IsDirect
@@ -1959,6 +1970,13 @@ func (x *Commit) GetMembers() []*BatchMember {
 func (x *Commit) GetOmitsMembers() bool {
 	if x != nil {
 		return x.OmitsMembers
+	}
+	return false
+}
+
+func (x *Commit) GetChecksUniquenessFirst() bool {
+	if x != nil {
+		return x.ChecksUniquenessFirst
 	}
 	return false
 }
@@ -2392,7 +2410,7 @@ const file_qgraph_wire_v1_transaction_proto_rawDesc = "" +
 	"\x04adds\x18\x03 \x03(\v2\x13.qgraph.wire.v1.AddR\x04adds\x12\x1e\n" +
 	"\n" +
 	"annotation\x18\x04 \x01(\tR\n" +
-	"annotation\"\x9e\a\n" +
+	"annotation\"\x86\b\n" +
 	"\x06Commit\x12!\n" +
 	"\fattempt_time\x18\x01 \x01(\x04R\vattemptTime\x12#\n" +
 	"\rattempt_nonce\x18\x02 \x01(\x06R\fattemptNonce\x12%\n" +
@@ -2403,7 +2421,8 @@ const file_qgraph_wire_v1_transaction_proto_rawDesc = "" +
 	"retryCount\x12*\n" +
 	"\x05parts\x18\x06 \x03(\v2\x14.qgraph.wire.v1.PartR\x05parts\x12,\n" +
 	"\x12background_cost_us\x18x \x01(\rR\x10backgroundCostUs\x12%\n" +
-	"\x0eis_maintenance\x18( \x01(\bR\risMaintenance\x12\x1b\n" +
+	"\x0eis_maintenance\x18( \x01(\bR\risMaintenance\x12-\n" +
+	"\x12waives_maintenance\x18) \x01(\bR\x11waivesMaintenance\x12\x1b\n" +
 	"\tis_direct\x18\a \x01(\bR\bisDirect\x12*\n" +
 	"\x11has_advisory_lock\x18n \x01(\bR\x0fhasAdvisoryLock\x12#\n" +
 	"\rlock_priority\x18o \x01(\x04R\flockPriority\x12\x1f\n" +
@@ -2415,7 +2434,8 @@ const file_qgraph_wire_v1_transaction_proto_rawDesc = "" +
 	"\x0fretaining_shard\x18\n" +
 	" \x01(\rH\x00R\x0eretainingShard\x88\x01\x01\x126\n" +
 	"\amembers\x18\xaa\x01 \x03(\v2\x1b.qgraph.wire.v1.BatchMemberR\amembers\x12$\n" +
-	"\romits_members\x18\xab\x01 \x01(\bR\fomitsMembers\x12\x1f\n" +
+	"\romits_members\x18\xab\x01 \x01(\bR\fomitsMembers\x127\n" +
+	"\x17checks_uniqueness_first\x18\xbe\x01 \x01(\bR\x15checksUniquenessFirst\x12\x1f\n" +
 	"\n" +
 	"annotation\x18\xad\x01 \x01(\tR\n" +
 	"annotation\x12\x1d\n" +

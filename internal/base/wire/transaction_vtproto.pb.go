@@ -603,6 +603,7 @@ func (m *Commit) CloneVT() *Commit {
 	r.RetryCount = m.RetryCount
 	r.BackgroundCostUs = m.BackgroundCostUs
 	r.IsMaintenance = m.IsMaintenance
+	r.WaivesMaintenance = m.WaivesMaintenance
 	r.IsDirect = m.IsDirect
 	r.HasAdvisoryLock = m.HasAdvisoryLock
 	r.LockPriority = m.LockPriority
@@ -610,6 +611,7 @@ func (m *Commit) CloneVT() *Commit {
 	r.CatalogVersion = m.CatalogVersion
 	r.IsBatch = m.IsBatch
 	r.OmitsMembers = m.OmitsMembers
+	r.ChecksUniquenessFirst = m.ChecksUniquenessFirst
 	r.Annotation = m.Annotation
 	r.Principal = m.Principal
 	r.ReturnsVersions = m.ReturnsVersions
@@ -2290,6 +2292,18 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChecksUniquenessFirst {
+		i--
+		if m.ChecksUniquenessFirst {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.Annotation) > 0 {
 		i -= len(m.Annotation)
 		copy(dAtA[i:], m.Annotation)
@@ -2399,6 +2413,18 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.WaivesMaintenance {
+		i--
+		if m.WaivesMaintenance {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.IsMaintenance {
 		i--
@@ -3508,6 +3534,9 @@ func (m *Commit) SizeVT() (n int) {
 	if m.IsMaintenance {
 		n += 3
 	}
+	if m.WaivesMaintenance {
+		n += 3
+	}
 	if m.CatalogVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CatalogVersion))
 	}
@@ -3546,6 +3575,9 @@ func (m *Commit) SizeVT() (n int) {
 	l = len(m.Annotation)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ChecksUniquenessFirst {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7811,6 +7843,26 @@ func (m *Commit) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsMaintenance = bool(v != 0)
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaivesMaintenance", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WaivesMaintenance = bool(v != 0)
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CatalogVersion", wireType)
@@ -8097,6 +8149,26 @@ func (m *Commit) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Annotation = stringValue
 			iNdEx = postIndex
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChecksUniquenessFirst", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ChecksUniquenessFirst = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -40,8 +40,11 @@ func (c *Connection) call(ctx context.Context, request *wire.Request, buffer *tx
 	response, err = started.wait(ctx)
 	if err == nil && c != c.pool.sessionServer.Load() {
 		if id, _, isAttempt := request.FindAttempt(); isAttempt && response.ReportsCommit() {
-			c.pool.directCommits.addCommit(id.Nonce, c, c.pool.environment.GetMonotonicTime())
+			c.pool.directCommits.addConnection(id.Nonce, c, c.pool.environment.GetMonotonicTime())
 		}
+	}
+	if grant := response.GetGrant(); len(grant.GetMembers()) > 0 {
+		c.pool.grants.addConnection(grant.Lock, c, c.pool.environment.GetMonotonicTime())
 	}
 	return response, true, err
 }

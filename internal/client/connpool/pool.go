@@ -7,6 +7,7 @@
 package connpool
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -37,7 +38,10 @@ type Pool struct {
 	downloadedAt  atomic.Int64               // see GetLastDownloadTime
 
 	router
-	directCommits directCommitTable
+	// directCommits has, by nonce, the commits that the session server has not reported. A server accepts an
+	// acknowledgement only from the committing session.
+	directCommits connectionTable
+	grants        connectionTable // by lock
 
 	// mutex guards the remaining fields. A call to a responsive server does not lock it.
 	mutex       sync.Mutex
@@ -155,7 +159,7 @@ func (p *Pool) CallRaw(ctx context.Context, request *wire.Request) (*wire.Respon
 
 // PostAcknowledgement implements txn.Runtime.
 func (p *Pool) PostAcknowledgement(acknowledgement *wire.Acknowledge) {
-	if direct := p.directCommits.takeConnection(acknowledgement.AttemptNonce); direct != nil {
+	if direct := p.directCommits.findConnection(acknowledgement.AttemptNonce, true); direct != nil {
 		direct.postAcknowledgement(acknowledgement)
 	} else if c := p.sessionServer.Load(); c != nil {
 		c.postAcknowledgement(acknowledgement)
@@ -164,7 +168,7 @@ func (p *Pool) PostAcknowledgement(acknowledgement *wire.Acknowledge) {
 
 // PostRelease implements txn.Runtime.
 func (p *Pool) PostRelease(release *wire.Release) {
-	if c := p.sessionServer.Load(); c != nil {
+	if c := cmp.Or(p.findGrantingConnection(release.Transaction, true), p.sessionServer.Load()); c != nil {
 		c.postRelease(release)
 	}
 }

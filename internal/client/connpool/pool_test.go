@@ -26,7 +26,7 @@ func TestCallOnADirectConnectionEndsWhenItsServerIsCutOff(t *testing.T) {
 
 func TestCloseSendsTheAcknowledgementsOfADirectConnection(t *testing.T) {
 	runWithConnection(t, func(t *testing.T, c *Connection) {
-		c.pool.directCommits.addCommit(7, c, 0)
+		c.pool.directCommits.addConnection(7, c, 0)
 		c.pool.PostAcknowledgement(&wire.Acknowledge{AttemptNonce: 7})
 		c.pool.Close()
 		if len(c.stream.(stubStream)) != 1 || len(receiveBatch(t, c).Acknowledgements) != 1 {

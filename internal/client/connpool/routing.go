@@ -132,8 +132,9 @@ func (p *Pool) routeCall(ctx context.Context, sessionServer *Connection, request
 		prefersSessionServer = p.scatteredCount.Add(1) > maxScatteredCalls
 		defer p.scatteredCount.Add(-1)
 	}
-	var chosen *Connection
+	chosen := p.chooseLockConnection(ctx, sessionServer, request, options)
 	switch {
+	case chosen != nil:
 	case now < p.pausedUntil.Load():
 	case routes == nil:
 	case options.LeaderLocation != 0:
@@ -156,25 +157,13 @@ func (p *Pool) routeCall(ctx context.Context, sessionServer *Connection, request
 	if err := ctx.Err(); err != nil {
 		return nil, sent, err
 	}
-	response, sent, err = sessionServer.call(ctx, request, options.Buffer)
-	sessionServer.acknowledgeGrant(request, response)
-	return response, sent, err
-}
-
-// acknowledgeGrant keeps the server of c from delaying the next grant, as it does for a silent client. A request
-// without FollowsRedirect may have queued at another server than the leader, which gets the commit. A release without
-// shards ends no lock, and counts as activity.
-func (c *Connection) acknowledgeGrant(request *wire.Request, response *wire.Response) {
-	if grant := response.GetGrant(); len(grant.GetMembers()) > 0 && !request.GetLock().GetFollowsRedirect() {
-		c.postRelease(&wire.Release{Transaction: grant.Lock})
-	}
+	return sessionServer.call(ctx, request, options.Buffer)
 }
 
 // callDirect calls a server other than the session server. If that reports a shard unavailable, a commit's
 // response says that it should be retried, and a read has none.
 func (p *Pool) callDirect(ctx context.Context, c *Connection, request *wire.Request, buffer *txn.ResponseBuffer) (response *wire.Response, sent bool, err error) {
 	response, sent, err = c.call(ctx, request, buffer)
-	c.acknowledgeGrant(request, response)
 	if p.pauseIfUnavailable(response) {
 		if _, _, isAttempt := request.FindAttempt(); !isAttempt {
 			return nil, sent, nil

@@ -2,26 +2,33 @@ package connpool
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
 	"github.com/dalmoor-freight/qgraph/internal/net/transport"
 )
 
-// maxMoveCandidates is how many other servers a search tries while the session server still answers.
-const maxMoveCandidates = 5
+const (
+	// maxMoveCandidates is how many other servers a search tries while the session server still answers.
+	maxMoveCandidates = 5
+	// Up to maxSpareAddresses at which no process listens do not count, because their dials cost no handshake.
+	maxSpareAddresses = 10
+)
 
 var errNoAnswer = fmt.Errorf("none has answered for %v", timeouts.Outage)
 
 // search dials addresses in order until a server accepts. A dial starts when another has failed, or after stagger,
 // because a paused server accepts connections and then stays silent.
 type search struct {
-	leaving   *Connection // the open connection to replace, or nil
-	addresses []string
-	target    dialTarget
+	leaving        *Connection // the open connection to replace, or nil
+	addresses      []string
+	spareAddresses []string
+	target         dialTarget
 
 	startedAt, endedAt time.Duration
 	repeatsUntil       time.Duration // a pass over addresses that fails earlier is followed by another
@@ -47,7 +54,8 @@ func (p *Pool) startSearchAmongLocked(leaving *Connection, addresses []string) {
 		startedAt: now, overdueAt: math.MaxInt64 / 2,
 	}
 	if s.target.rejectsUnhealthySessionServer {
-		s.addresses = s.addresses[:min(len(s.addresses), maxMoveCandidates)]
+		count := min(len(addresses), maxMoveCandidates)
+		s.addresses, s.spareAddresses = addresses[:count:count], addresses[count:min(len(addresses), count+maxSpareAddresses)]
 	}
 	if last := p.sessionServerSearch; last != nil {
 		if leaving == nil && p.failedSearch == nil { // only then does a client wait for servers to return
@@ -66,7 +74,7 @@ func (p *Pool) startSearchAmongLocked(leaving *Connection, addresses []string) {
 // The dials in progress continue.
 func (p *Pool) widenSearchLocked() {
 	s := p.search
-	s.addresses, s.target.rejectsUnhealthySessionServer = p.listAddressesLocked(s.leaving), false
+	s.addresses, s.spareAddresses, s.target.rejectsUnhealthySessionServer = p.listAddressesLocked(s.leaving), nil, false
 	p.startPassLocked()
 }
 
@@ -170,8 +178,12 @@ func (p *Pool) cancelSearchDialsLocked() {
 }
 
 func (p *Pool) handleDialFailureLocked(cause error) {
-	if s := p.search; !isDenied(s.err) && !isRefusal(s.err) {
+	s := p.search
+	if !isDenied(s.err) && !isRefusal(s.err) {
 		s.err = cause
+	}
+	if len(s.spareAddresses) > 0 && errors.Is(cause, syscall.ECONNREFUSED) {
+		s.addresses, s.spareAddresses = append(s.addresses, s.spareAddresses[0]), s.spareAddresses[1:]
 	}
 	p.advanceSearchLocked()
 }

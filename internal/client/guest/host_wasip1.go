@@ -5,6 +5,7 @@ import (
 	"unsafe"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/funcabi"
+	"github.com/dalmoor-freight/qgraph/internal/client/jsonedit"
 )
 
 // The errors that package qgraph exports and documents.
@@ -21,7 +22,7 @@ var (
 )
 
 // Sentinels lists the errors that cross the boundary of the sandbox.
-var Sentinels []funcabi.Sentinel
+var Sentinels = []funcabi.Sentinel{{Code: funcabi.CodePatchFailed, Err: jsonedit.ErrPatchFailed}}
 
 func newSentinel(code, message string) error {
 	err := errors.New("qgraph: " + message)

@@ -31,6 +31,8 @@ type ClusterRole struct {
 	// Standby is nil unless the cluster is one, and a server reports its progress.
 	Standby *StandbyProgress `json:"standby,omitempty"`
 	Former  *FormerPrimary   `json:"former_primary,omitempty"`
+	// UnfencedIDs are the replaced clusters that have not confirmed their fence, Former included.
+	UnfencedIDs []string `json:"unfenced_ids,omitempty"`
 }
 
 // StandbyProgress is how far a standby has followed.
@@ -68,6 +70,9 @@ func summarizeRole(layout *wire.Layout, answers map[uint32]Answer) ClusterRole {
 		if last.CurrentAtMs != 0 {
 			role.Former.CurrentAt = time.UnixMilli(last.CurrentAtMs).UTC()
 		}
+	}
+	for _, cluster := range layout.ClusterRole.GetSuccession().ListUnfenced() {
+		role.UnfencedIDs = append(role.UnfencedIDs, fmt.Sprintf("%016x", cluster.Id))
 	}
 	return role
 }
@@ -123,8 +128,8 @@ func (r ClusterRole) writeText(text *strings.Builder) {
 	if r.Former == nil {
 		return
 	}
-	if !r.Former.IsFenced {
-		fmt.Fprintf(text, "warning: the former primary %s is not fenced yet, so a client that reaches it may commit there\n", r.Former.ID)
+	for _, id := range r.UnfencedIDs {
+		fmt.Fprintf(text, "warning: the former primary %s is not fenced yet, so a client that reaches it may commit there\n", id)
 	}
 	if r.Name == RolePrimary && !r.Former.IsLossless && r.Former.LastCursor != "" {
 		fmt.Fprintf(text, "promoted without the transactions of cluster %s after cursor %s; none of those was acknowledged before %s\n",

@@ -16,6 +16,8 @@ type admissionRuntime struct {
 	Runtime
 	admission *admission
 	sequence  atomic.Uint32
+	// refusalExcess is the number of refusals by saturated servers less that of other responses, within bounds.
+	refusalExcess atomic.Int32
 }
 
 // Call implements Runtime.
@@ -41,8 +43,21 @@ func (r *admissionRuntime) describeRequest(request *wire.Request) {
 	request.Sequence = r.sequence.Add(1) % workcost.SequenceModulus
 }
 
+// recordOutcome reports whether a server has refused this request, and most of the recent ones. Only then would the
+// waiting transactions be refused too: otherwise they are likely to go to servers that have capacity.
+func (r *admissionRuntime) recordOutcome(isRefused bool) bool {
+	const maxExcess = 16
+	switch excess := r.refusalExcess.Load(); {
+	case isRefused && excess < maxExcess:
+		return r.refusalExcess.Add(1) > 0
+	case !isRefused && excess > -maxExcess:
+		r.refusalExcess.Add(-1)
+	}
+	return isRefused
+}
+
 func (r *admissionRuntime) observeResponse(response *wire.Response, maxQueueDelayMs uint32) {
-	if response.Failure.GetIsSaturated() && maxQueueDelayMs != 0 {
+	if maxQueueDelayMs != 0 && r.recordOutcome(response.Failure.GetIsSaturated()) {
 		r.admission.recordServerRefusal(r.GetMonotonicTime(), time.Duration(maxQueueDelayMs)*time.Millisecond)
 	}
 	if limit := response.TransactionLimit; limit != 0 {

@@ -430,3 +430,21 @@ func BenchmarkAdmissionWithAFreeSlot(b *testing.B) {
 		c.admission.release(c, slot)
 	}
 }
+
+func TestOnlyRefusalsByMostServersCapTheQueue(t *testing.T) {
+	const serverCount, maxDelay = 5, time.Second
+	for saturatedCount, isCapExpected := range map[int]bool{1: false, 2: false, 3: true, 5: true} {
+		_, scripted := newScriptedEngine(t)
+		runtime := &admissionRuntime{Runtime: scripted, admission: newAdmission(0)}
+		for index := range 200 * serverCount {
+			response := &wire.Response{}
+			if index%serverCount >= serverCount-saturatedCount {
+				response.Failure = &wire.Failure{Code: wire.Code_CODE_OVERLOADED, IsSaturated: true}
+			}
+			runtime.observeResponse(response, uint32(maxDelay.Milliseconds()))
+		}
+		if isCapped := !runtime.admission.limiter.Admit(scripted.GetMonotonicTime(), maxDelay, 0, 100); isCapped != isCapExpected {
+			t.Errorf("with %d of %d servers saturated, isCapped = %t", saturatedCount, serverCount, isCapped)
+		}
+	}
+}

@@ -141,7 +141,7 @@ func (t *Tx) takeOutcome(m *member, result error) error {
 		t.retries.conflictCount++
 		t.locking.refusals = b.refusals
 	case b.outcome == batchFailed:
-		t.locking.runsAlone = true // M3
+		t.locking.runsAlone = true // after any failure but a conflict, members run alone (M3)
 	}
 	return cmp.Or(t.ctx.Err(), errConflict)
 }

@@ -77,12 +77,13 @@ func (t *Tx) commit() error {
 	}
 	commit.SetAttemptID(runtime.GetClusterTime()+uint64(t.getTimestampOffset(commit).Microseconds()), runtime.DrawRandom())
 	commit.Transaction, commit.Priority = t.getLockOwner()
+	commit.ChecksUniquenessFirst = t.retries.hasMetViolation && t.lock != nil && t.committedBatch == nil
 	t.describeIndexedWrites(commit)
-	commit.Principal, commit.Annotation = t.options.Principal, t.options.Annotation
+	commit.Principal, commit.Annotation, commit.WaivesMaintenance = t.options.Principal, t.options.Annotation, t.waivesMaintenance()
 	if b := t.committedBatch; b != nil {
 		b.describeMembers(commit)
 		if _, found := wire.FindPart(commit.Parts, b.lock.Shards[0]); found { // unless the object has moved
-			commit.RetainingShard = &b.lock.Shards[0] // M3
+			commit.RetainingShard = &b.lock.Shards[0] // all members touch the shard of the hot object (M3)
 		}
 		if !t.engine.beginAttempt(b, newAttempt(t.sessionServer.ClusterID, commit)) {
 			return errConflict
@@ -97,9 +98,10 @@ func (t *Tx) commit() error {
 		t.copies.setCopiesHidden(false)
 	}
 	t.engine.RecordIndexedPrefixes(response)
-	if sent {
+	if sent && (!commit.ChecksUniquenessFirst || response.GetFailure() == nil) {
 		t.lock = nil // each Prepare ends it
 	}
+	t.retries.hasMetViolation = t.retries.hasMetViolation || response.GetFailure().GetUniqueViolation() != nil
 	isInDoubt := err != nil && sent || response.GetFailure().GetCode() == wire.Code_CODE_IN_DOUBT
 	mayAcknowledge, failoverCount := true, t.retries.failoverCount
 	if isInDoubt {

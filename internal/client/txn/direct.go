@@ -2,7 +2,6 @@ package txn
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
@@ -15,17 +14,15 @@ import (
 const (
 	// The counts of keyCounts are halved after every keyCountHalfLife requests.
 	keyCountHalfLife = 64
-	// After maxLockRedirects of one request, the client follows none for lockRedirectPause.
-	maxLockRedirects  = 4
-	lockRedirectPause = 10 * time.Second
+	// A request follows at most maxLockRedirects, because servers can disagree about a leader.
+	maxLockRedirects = 4
 )
 
 // keyCounts has the number of recent lock requests by written key, as a front end has for its choice of a queue.
 type keyCounts struct {
-	mutex             sync.Mutex
-	byHash            map[uint64]int
-	requestCount      int
-	redirectsResumeAt atomic.Int64 // a monotonic time
+	mutex        sync.Mutex
+	byHash       map[uint64]int
+	requestCount int
 }
 
 func (k *keyCounts) halveCounts() {
@@ -77,12 +74,9 @@ func (k *keyCounts) preferKey(key string) {
 // sendLockRequest sends request, and follows its redirects. sentAt is the time of the last call.
 func (t *Tx) sendLockRequest(request *wire.Request) (response *wire.Response, sentAt time.Duration, err error) {
 	engine, lock := t.engine, request.GetLock()
+	defer func() { t.leaderAddress = "" }()
 	for redirectCount := 0; ; redirectCount++ {
-		sentAt = engine.runtime.GetMonotonicTime()
-		if redirectCount == maxLockRedirects { // the client probably cannot reach the leader
-			engine.keyCounts.redirectsResumeAt.Store(int64(sentAt + lockRedirectPause))
-		}
-		lock.FollowsRedirect = int64(sentAt) >= engine.keyCounts.redirectsResumeAt.Load()
+		sentAt, lock.FollowsRedirect = engine.runtime.GetMonotonicTime(), redirectCount < maxLockRedirects
 		response, _, err = t.send(request, true)
 		redirect := response.GetGrant()
 		if err != nil || redirect == nil || redirect.Lock != 0 {
@@ -90,7 +84,7 @@ func (t *Tx) sendLockRequest(request *wire.Request) (response *wire.Response, se
 		}
 		engine.keyCounts.preferKey(redirect.Key)
 		lock.QueueKey, lock.TimeoutMs = redirect.Key, t.getTimeoutMs()
-		t.lockLocation = wire.EncodeLocation(redirect.Shards[0])
+		t.lockLocation, t.leaderAddress = wire.EncodeLocation(redirect.Shards[0]), redirect.LeaderAddress
 	}
 }
 
@@ -99,8 +93,8 @@ func (t *Tx) sendLockRequest(request *wire.Request) (response *wire.Response, se
 func (t *Tx) send(request *wire.Request, isDirect bool) (response *wire.Response, sent bool, err error) {
 	t.recordRequest()
 	options := CallOptions{ClusterID: t.sessionServer.ClusterID, Detour: t.retries.detour, Buffer: t.getResponseBuffer(request)}
-	if isDirect {
-		options.LeaderLocation = t.lockLocation
+	if options.Lock = t.getLockID(); isDirect {
+		options.LeaderLocation, options.LeaderAddress = t.lockLocation, t.leaderAddress
 	} else if t.bulkLocation != 0 && t.retries.failoverCount == 0 && request.GetCommit() != nil {
 		options.LeaderLocation = t.bulkLocation
 	}

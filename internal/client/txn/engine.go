@@ -200,7 +200,7 @@ func (t *Tx) runOnce(function func(*Tx) error) (err error) {
 	t.running = true
 	result := function(t)
 	t.stopRunning()
-	if t.stats.Attempts == 1 {
+	if t.stats.Attempts == 1 && !t.hasTraversed {
 		t.engine.referents.recordTransaction(t.id, t.entries)
 	}
 	t.recordCallGap(t.engine.runtime.GetMonotonicTime())

@@ -43,7 +43,8 @@ type labelScores struct {
 	positions uint32 // a bit for each positive score
 }
 
-// recordTransaction takes the random ID of a transaction, and the entries of its first run.
+// recordTransaction takes the random ID of a transaction, and the entries of its first run. A run with a traversal
+// is no evidence, because the servers follow a traversal's references without referents.
 func (p *referentPredictor) recordTransaction(transactionID uint64, entries []entry) {
 	hasDependentRead := len(entries) > 1 && entries[0].readNumber != entries[len(entries)-1].readNumber
 	if !hasDependentRead && p.selection.Load() == nil {
@@ -68,14 +69,9 @@ func (p *referentPredictor) recordTransaction(transactionID uint64, entries []en
 func (p *referentPredictor) scoreReferences(referrer *entry, laterEntries []entry) {
 	var positions [maxFollowedLabels]int
 	for label, key := range wire.AllRefs(referrer.body.content) {
-		isFollowed := false
-		for i := range laterEntries {
-			if e := &laterEntries[i]; e.key == key {
-				isFollowed = e.source == sourceServer && e.readNumber > referrer.readNumber && e.getShard() == referrer.getShard()
-			}
-		}
+		saving := estimateSaving(referrer, key, laterEntries)
 		index := slices.IndexFunc(p.labels, func(known labelScores) bool { return known.label == label })
-		if index < 0 && isFollowed {
+		if index < 0 && saving > 0 {
 			if index = p.addLabel(label); index >= 0 {
 				positions[index] = countEarlierRefs(referrer.body.content, label, key)
 			}
@@ -83,9 +79,28 @@ func (p *referentPredictor) scoreReferences(referrer *entry, laterEntries []entr
 		if index < 0 || positions[index] >= wire.MaxReferentPositions {
 			continue
 		}
-		p.labels[index].addScore(positions[index], isFollowed)
+		p.labels[index].addScore(positions[index], saving)
 		positions[index]++
 	}
+}
+
+// estimateSaving returns what key would have saved as a referent of referrer, in referents: its own transfer, and its
+// share of the request that fetched it.
+func estimateSaving(referrer *entry, key string, laterEntries []entry) int16 {
+	for i := range laterEntries {
+		e := &laterEntries[i]
+		if e.key != key || e.source != sourceServer || e.readNumber <= referrer.readNumber || e.getShard() != referrer.getShard() {
+			continue
+		}
+		var keyCount int16
+		for j := range laterEntries {
+			if laterEntries[j].readNumber == e.readNumber {
+				keyCount++
+			}
+		}
+		return 1 + max((referentsPerRequest-1)/keyCount, 1)
+	}
+	return 0
 }
 
 // countEarlierRefs returns the position of the first reference to key among those with label.
@@ -100,11 +115,8 @@ func countEarlierRefs(content []byte, label, key string) (count int) {
 	return count
 }
 
-func (s *labelScores) addScore(position int, isFollowed bool) {
-	score := s.scores[position] - 1
-	if isFollowed {
-		score += referentsPerRequest
-	}
+func (s *labelScores) addScore(position int, saving int16) {
+	score := s.scores[position] + saving - 1
 	s.scores[position] = min(max(score, -maxReferentScore), maxReferentScore)
 	s.positions &^= 1 << position
 	if score > 0 {

@@ -38,3 +38,42 @@ func TestReadsRequestTheReferentsThatAreFollowed(t *testing.T) {
 		}
 	}
 }
+
+func TestWideReadsOfOtherTransactionsSelectNoReferents(t *testing.T) {
+	var refs []Ref
+	var keys []string
+	for index := range 8 {
+		keys = append(keys, fmt.Sprint("{d}/", index))
+		refs = append(refs, Ref{Label: "load", Key: keys[index]})
+	}
+	content := encodeContent(nil, refs)
+	for name, readAll := range map[string]func(*Tx) ([]Object, error){
+		"Traverse": func(tx *Tx) ([]Object, error) { return tx.Traverse(Traversal{Roots: []string{"{d}/truck"}, Depth: 1}) },
+		"GetMany":  func(tx *Tx) ([]Object, error) { return tx.GetMany(keys...) },
+	} {
+		engine, runtime := newScriptedEngine(t)
+		runtime.sessionServer.Cache = NewCache(0)
+		runtime.setObject("{d}/truck", "", 1).Content = content
+		for _, key := range keys {
+			runtime.setObject(key, "", 1)
+		}
+		for index := range 4 * maxReferentScore * referentSamplingInterval {
+			runtime.requests = nil
+			err := engine.Run(t.Context(), Options{}, func(tx *Tx) (err error) {
+				if _, err = tx.Get("{d}/truck"); err == nil && index%7 == 0 {
+					_, err = readAll(tx)
+				} else if err == nil {
+					_, err = tx.Get(keys[0])
+				}
+				return err
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		firstRead := collectRequests(runtime, (*wire.Request).GetRead)[0]
+		if selected := slices.Collect(firstRead.AllSelectedRefs(content)); !slices.Equal(selected, keys[:1]) {
+			t.Errorf("beside %s, the read selects the referents %q, expected %q", name, selected, keys[:1])
+		}
+	}
+}

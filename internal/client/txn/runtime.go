@@ -32,6 +32,11 @@ type CallOptions struct {
 	ClusterID uint64
 	// LeaderLocation, unless it is 0, is the wire.EncodeLocation of a shard whose leader others wait for. The request goes there if possible.
 	LeaderLocation uint32
+	// LeaderAddress, unless it is empty, is that of the redirect that a lock request follows. If the client cannot reach it,
+	// the Runtime clears the request's FollowsRedirect.
+	LeaderAddress string
+	// Lock, unless it is 0, is the advisory lock of the request, which goes to the server that has granted it if possible.
+	Lock uint64
 	// Detour, unless it is empty, is a result of Runtime.FindDetour. The request goes there if possible.
 	Detour string
 	// Buffer may be nil, and the Runtime need not use it.

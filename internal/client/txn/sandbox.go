@@ -3,6 +3,7 @@ package txn
 import (
 	"github.com/dalmoor-freight/qgraph/internal/base/funcabi"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/jsonedit"
 )
 
 // Sentinels lists the errors that keep their identity when a deployed function returns them.
@@ -16,6 +17,7 @@ var Sentinels = []funcabi.Sentinel{
 	{Code: funcabi.CodeInvalid, Err: ErrInvalid},
 	{Code: funcabi.CodePermissionDenied, Err: ErrPermissionDenied},
 	{Code: funcabi.CodeReadOnly, Err: ErrReadOnly},
+	{Code: funcabi.CodePatchFailed, Err: jsonedit.ErrPatchFailed},
 }
 
 // ReadMeter bounds the memory that a transaction's reads take. An error of its methods fails the read.

@@ -70,6 +70,7 @@ func (t *Tx) Traverse(traversal Traversal) ([]Object, error) {
 		}
 		w.enqueue(key)
 	}
+	t.hasTraversed = true
 	objects, err := t.runWalk(&w)
 	if err := t.endRead(err); err != nil {
 		return nil, err

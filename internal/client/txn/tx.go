@@ -51,15 +51,16 @@ type transactionState struct {
 // run is the state of one execution of the function.
 type run struct {
 	accessSet
-	scans        []*wire.ScanRequest // see recordScan
-	prefetched   itemSet             // fresh items that the function has not read yet
-	referents    []referent          // that the reads have brought along
-	refreshed    itemSet             // fresh items for the next run
-	startedAt    time.Duration
-	callTime     time.Duration // spent in requests
-	lockLocation uint32        // the CallOptions.LeaderLocation of the advisory lock
-	bulkLocation uint32        // see SendCommitToLeader
-	result       error         // of the function, while it is validated
+	scans         []*wire.ScanRequest // see recordScan
+	prefetched    itemSet             // fresh items that the function has not read yet
+	referents     []referent          // that the reads have brought along
+	refreshed     itemSet             // fresh items for the next run
+	startedAt     time.Duration
+	callTime      time.Duration // spent in requests
+	leaderAddress string        // see CallOptions
+	lockLocation  uint32        // the CallOptions.LeaderLocation of the advisory lock
+	bulkLocation  uint32        // see SendCommitToLeader
+	result        error         // of the function, while it is validated
 
 	// The run time, which excludes callTime, until the last request, and the longest between two requests.
 	lastCallRunTime, longestCallGap time.Duration
@@ -70,6 +71,7 @@ type run struct {
 	readCount      int // all reads, repeated ones included
 	nextValidation int // the result of weighReads at which the read set is validated next
 	savedCommit    bool
+	hasTraversed   bool
 	nestingDepth   int
 
 	// runError ends the run, whatever the function returns: a read failed, or a rerun is due.

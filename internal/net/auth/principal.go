@@ -68,12 +68,14 @@ func (p *Principal) GetLifetimeMs() uint64 {
 // Anonymous is the principal of every connection to a server that runs without TLS.
 var Anonymous = &Principal{Name: wire.AnonymousPrincipal, Rights: Rights{Admin: true}, IsServer: true}
 
+const maxNameBytes = 200
+
 // A name has no "/" and no "{", so that it is one path element of an idempotency key.
-var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@+:=~%-]{0,199}$`)
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@+:=~%-]*$`)
 
 // CheckName returns an error unless name is a valid name for a credential.
 func CheckName(name string) error {
-	if !namePattern.MatchString(name) {
+	if len(name) > maxNameBytes || !namePattern.MatchString(name) {
 		return fmt.Errorf("name %q is invalid: expected 1 to 200 letters, digits and the characters . _ @ + : = ~ %% -, starting with a letter or digit", name)
 	}
 	return nil

@@ -262,7 +262,7 @@ func TestOverflowIsReported(t *testing.T) {
 
 func TestLargestBatchIsFollowedBySmallOnes(t *testing.T) {
 	first, second := startPair(t, Options{})
-	first.mesh.Load().Send(2, &wire.PeerBatch{Sequence: 1, ContendedRuns: make([]uint64, 66<<20/8)})
+	first.mesh.Load().Send(2, &wire.PeerBatch{Sequence: 1, CheckpointChunks: []*wire.CheckpointChunk{{Metadata: make([]byte, 66<<20)}}})
 	first.send(2, 2)
 	second.expectEvent(t, 1, 1)
 	second.expectEvent(t, 1, 2)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -111,6 +112,9 @@ func (b *Batch) inspectObject(m move, item *wire.Item) bool {
 func (b *Batch) Finish(failure *wire.Failure) {
 	q := b.queue
 	q.runningCount--
+	if len(b.moves) > 0 && b.moves[0].isUrgent {
+		q.urgentLatency = min(q.process.Now-b.startedAt, timeouts.Stall)
+	}
 	for _, m := range b.moves {
 		if m.attemptCount++; failure == nil || m.attemptCount == maxMoveAttempts {
 			delete(q.isQueued, m.key)

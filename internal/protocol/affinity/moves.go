@@ -27,9 +27,10 @@ const (
 
 	// Each urgent batch interrupts a contended object's transactions. Companions without a group wait less, because an
 	// object whose companions are all elsewhere cannot keep up.
-	urgentBatchDelay = 750 * time.Millisecond
-	gatheringDelay   = 200 * time.Millisecond
-	maxUrgentObjects = 256
+	urgentBatchDelay  = 750 * time.Millisecond
+	urgentDelayFactor = 16 // times the duration of the last one, if that is longer
+	gatheringDelay    = 200 * time.Millisecond
+	maxUrgentObjects  = 256
 
 	// A move costs a token, and one more per tokenBytes. Tokens come with the shards that the clients'
 	// transactions touch beyond their first, so moves add a bounded share to the work that they can save.
@@ -46,6 +47,7 @@ type move struct {
 	rate           float32
 	contentBytes   int
 	isUrgent       bool // its target has a contended object
+	isExpedited    bool // see Placer.ExpediteMove
 	attemptCount   int
 	queuedAt       time.Duration // for its next attempt
 	priority       uint64        // the cluster time of the decision
@@ -63,6 +65,7 @@ type moveQueue struct {
 	isQueued         map[string]bool // includes the running moves
 	runningCount     int             // batches
 	latency          time.Duration   // of recent batches
+	urgentLatency    time.Duration   // of the last urgent batch
 	tokens           float64
 	extraShardCount  int // since the last advance
 }
@@ -110,7 +113,7 @@ func (q *moveQueue) advance(elapsed time.Duration) {
 func (q *moveQueue) startUrgentBatches() {
 	isDue := func(m move) bool {
 		age := q.process.Now - m.queuedAt
-		return age >= urgentBatchDelay || m.source == 0 && age >= gatheringDelay
+		return m.isExpedited || age >= max(urgentBatchDelay, urgentDelayFactor*q.urgentLatency) || m.source == 0 && age >= gatheringDelay
 	}
 	for q.tokens > -maxTokens && q.runningCount < 2*maxRunningBatches {
 		index := slices.IndexFunc(q.urgent, isDue)

@@ -1,10 +1,3 @@
-// Package affinity is automatic placement: it moves objects that are used together into one group.
-//
-// A front end samples its transactions on several shards, and asks their leaders for each object's group, rate
-// and candidates (Placer). It decides which objects move (policy), stores the new candidates at the leaders
-// (UsageTable), and commits the moves in batches (moveQueue). An object that a commit links to a placed one
-// moves in that commit (Join). All of that state is statistics in memory. Losing
-// any of it only delays a move, and a move is an ordinary attempt, so no safety rule depends on this package.
 package affinity
 
 import (
@@ -79,7 +72,7 @@ func (p *Placer) DrawSample(parts []*wire.Part, partitions []Partition, contenti
 	for _, part := range parts {
 		operationCount += part.CountOperations()
 	}
-	if operationCount > maxSampleOperations {
+	if operationCount > maxSampleOperations*min(max(contention.TransactionCount, 1), maxBatchSampleRatio) {
 		return nil
 	}
 	p.moves.recordExtraShards(shardCount - 1)
@@ -168,6 +161,15 @@ func (p *Placer) applyPolicy(sample *Sample) {
 
 // AttachMoves adds to commit, a sequencer's batch, the waiting moves of its objects to its shard.
 func (p *Placer) AttachMoves(commit *wire.Commit) { p.moves.attachMoves(commit) }
+
+// ExpediteMove ends the delay of the move of key to a contended object, if one is waiting. The objects without a
+// group still move together.
+func (p *Placer) ExpediteMove(key string) {
+	for index := range p.moves.urgent {
+		m := &p.moves.urgent[index]
+		m.isExpedited = m.isExpedited || m.key == key && m.source != 0
+	}
+}
 
 // Advance runs the timers and starts moves.
 func (p *Placer) Advance() {

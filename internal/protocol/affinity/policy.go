@@ -125,7 +125,7 @@ func (p *policy) evaluateSample(sample *Sample) (hasLocality bool) {
 	for m := range sample.allMembers {
 		// A batch counts as one access, so other samples would take the objects of a queue for idle ones.
 		if m.isMovable() && (!m.usage.IsContended || m.isQueueKey) {
-			hasLocality = m.chooseTarget(groups, sample.weight) || hasLocality
+			hasLocality = m.chooseTarget(groups, sample) || hasLocality
 		}
 	}
 	return hasLocality
@@ -214,8 +214,8 @@ func (m *member) prefersCandidate(first, second candidate) bool {
 }
 
 // chooseTarget is evaluateSample for one member.
-func (m *member) chooseTarget(groups []*group, weight float64) (hasLocality bool) {
-	for _, c := range m.chooseCandidates(groups, weight) {
+func (m *member) chooseTarget(groups []*group, sample *Sample) (hasLocality bool) {
+	for _, c := range m.chooseCandidates(groups, sample.weight) {
 		if c.group == nil {
 			break
 		}
@@ -232,7 +232,8 @@ func (m *member) chooseTarget(groups []*group, weight float64) (hasLocality bool
 			m.target = c.group
 		}
 	}
-	if m.followsContainer() {
+	// Other transactions of a batch may use the container too, which then comes to the queue. Each move to it would refuse a batch.
+	if m.followsContainer() && (sample.contention.TransactionCount <= 1 || m.container.group.isContended) {
 		m.target = m.container.group
 	}
 	if m.target == nil && m.usage.Group == 0 && m.group.memberCount >= maxGain && !m.usage.IsContended {

@@ -11,7 +11,8 @@ import (
 )
 
 // A transaction with more reads, writes and adds is a bulk job or a report, which says nothing about locality.
-const maxSampleOperations = 512
+// A batch of several may have maxBatchSampleRatio times as many, because a scattered queue is slow and has large batches.
+const maxSampleOperations, maxBatchSampleRatio = 512, 4
 
 type accessMode uint8
 

@@ -1,11 +1,3 @@
-// Package barrier finds a cut of the commit history that is a prefix of the real-time order (H6). It is a
-// deterministic state machine. spec/history/order checks the rule.
-//
-// A Coordinator asks the Participant on each leader's server to pause new votes and to answer with its
-// time. Only when all have answered does each close the highest answer, and resume. So there is an instant
-// at which every shard is paused. The votes before it have times up to the cut, and all others higher ones.
-//
-// A first round pauses nothing. It finds servers that are down or slow, and stale routes, at no cost to commits.
 package barrier
 
 import (

@@ -28,5 +28,6 @@ func (t *Table) checkBackpressure(r *row) *wire.Failure {
 		return nil
 	}
 	t.process.Counters.OverloadRefusals++
+	t.process.Counters.ShardBacklogRefusals++
 	return wire.NewFailure(wire.Code_CODE_OVERLOADED, "shard %d is overloaded", t.backpressure.shard)
 }

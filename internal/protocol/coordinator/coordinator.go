@@ -40,6 +40,7 @@ func (t *Table) Commit(commit *wire.Commit, sessionServer uint32, reply func(*wi
 func (t *Table) addCoordinatorRow(run uint64, commit *wire.Commit, sessionServer uint32, reply func(*wire.Response)) *row {
 	r := t.addRow(run, wire.AttemptID{Time: commit.AttemptTime, Nonce: commit.AttemptNonce}, t.listShards(commit))
 	r.run, r.commit, r.sessionServer, r.reply = run, commit, sessionServer, reply
+	r.isQueued = wire.IsQueuePriority(commit.Priority)
 	return r
 }
 
@@ -220,7 +221,7 @@ func (t *Table) checkVotes(r *row) {
 		return
 	}
 	timeout := voteTimeout
-	if r.isContended {
+	if r.isContended && !t.awaitsOnlySlowVotes(r) {
 		timeout = contendedVoteTimeout
 	}
 	mustRevoke := t.process.Now-r.startedAt > timeout+max(r.timeoutExtension, t.computeDiskTimeoutExtension())
@@ -231,6 +232,14 @@ func (t *Table) checkVotes(r *row) {
 	if mustRevoke {
 		t.startDecisionRequest(r, phaseRequestingDecision, wire.DecisionRequestKind_DECISION_REQUEST_KIND_REVOKE)
 	}
+}
+
+// awaitsOnlySlowVotes reports whether the missing votes of r, a batch, are likely to come. It is then not revoked for its
+// successors' sake: they vote without waiting for it, and would all abort with it. A blocked one may be in a deadlock.
+func (t *Table) awaitsOnlySlowVotes(r *row) bool {
+	return r.isQueued && !r.isBlocked && !slices.ContainsFunc(r.participants, func(p participantState) bool {
+		return p.isPending && p.server != t.process.Server && !t.links.IsResponsive(p.server)
+	})
 }
 
 // commit announces the outcome once every vote index is known.

@@ -58,6 +58,8 @@ type row struct {
 	startedAt           time.Duration
 	timeoutExtension    time.Duration
 	isContended         bool
+	isQueued            bool // the attempt is a batch from the queue of a hot object
+	isBlocked           bool // the batch has waited for a shared lock
 	parking             route.Parking
 	timerIndex          int
 
@@ -234,11 +236,16 @@ func (t *Table) HandleAnswer(from uint32, encoded []byte) error {
 	return nil
 }
 
-// HandleBatch notes the runs in batch whose locks others wait for.
-func (t *Table) HandleBatch(batch *wire.PeerBatch) {
+// HandleBatch notes the runs in batch whose locks others wait for, and the batches that wait for a view at from.
+func (t *Table) HandleBatch(from uint32, batch *wire.PeerBatch) {
+	hasNoVote := func(p participantState) bool { return p.server == from && p.isPending }
 	for _, run := range batch.ContendedRuns {
 		if r := t.findRow(run); r != nil {
-			r.isContended = true
+			if r.isQueued && slices.ContainsFunc(r.participants, hasNoVote) {
+				r.isBlocked = true
+			} else {
+				r.isContended = true
+			}
 			t.setTimer(r, 0)
 		}
 	}

@@ -1,11 +1,3 @@
-// Package feed is the change feed (H7), as a deterministic state machine. Every server has all four roles:
-//
-//   - As a leader, it is the source of its shards' changes and resolved times (source.go).
-//   - As a replica, it copies the changes of a transfer or of a damaged segment (copier.go), and expires changes (expiry.go).
-//   - As a session server, it fetches all shards' changes, or those of a partition (fetch.go), joins them into transactions (merge.go), and
-//     selects pages of those (read.go).
-//   - As the leader of the consumer table's shard, it stores the consumers' cursors (table.go), and leases their
-//     transactions (consumer.go) or their partitions (partition.go).
 package feed
 
 import (

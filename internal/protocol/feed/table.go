@@ -204,7 +204,8 @@ func (t *consumerTable) storeTable(item *wire.Item, stored *wire.ConsumerTable, 
 		parts[0].Writes = append(parts[0].Writes, &wire.Write{Key: keyspace.ConsumerDefinitionsKey})
 	}
 	now, secret := t.Process.GetClusterTime(), t.Process.DrawID()
-	commit := &wire.Commit{Transaction: t.Process.DrawID(), Priority: now, Parts: parts, SkipsCache: true, IsMaintenance: true}
+	commit := &wire.Commit{Transaction: t.Process.DrawID(), Priority: now, Parts: parts, SkipsCache: true}
+	commit.IsMaintenance = !changesDefinitions || t.Process.Layout.IsRestoring() // the cluster may become a standby before the vote
 	commit.SetAttemptID(now, secret)
 	nonce := commit.AttemptNonce
 	t.Session.Submit(&wire.Request{Operation: &wire.Request_Commit{Commit: commit}}, t.deferReply(func(response *wire.Response) {

@@ -46,6 +46,9 @@ func (a *admission) admit(op *operation) *wire.Failure {
 	if op.isWatchLoad {
 		s.watchLoadCount++
 	}
+	if op.priority == occasional {
+		a.process.Scheduler.AddCommitBytes(op.getLargeCommitBytes())
+	}
 	budget.count++
 	budget.bytes += op.bytes
 	return nil
@@ -59,5 +62,6 @@ func (a *admission) release(op *operation, response *wire.Response) {
 	budget := a.getBudget(op)
 	budget.count--
 	budget.bytes -= op.bytes
+	a.process.Scheduler.AddCommitBytes(-op.getLargeCommitBytes())
 	a.reportToScheduler(op, response)
 }

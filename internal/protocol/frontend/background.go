@@ -57,7 +57,7 @@ func (a *admission) choosePriority(op *operation, request *wire.Request, isUnder
 		return foreground
 	case op.isValidation || request.GetRead().GetThroughSessionServer() || isUnderLock:
 		return urgent
-	case request.IsBackground, op.bytes > maxOccasionalBytes:
+	case request.IsBackground, op.bytes > maxOccasionalBytes, op.isCommit && !a.process.Scheduler.HasCommitMemory(op.bytes):
 		return background
 	case op.isUpdate && op.session.detectJob(a.process.Now):
 		return background
@@ -101,6 +101,14 @@ func (a *admission) chargeOccasionalCost(cost time.Duration) {
 
 func (op *operation) isLargeUpdate() bool { return op.isUpdate && op.priority != foreground }
 
+// getLargeCommitBytes returns 0 unless op is a commit that may have to wait for memory.
+func (op *operation) getLargeCommitBytes() int {
+	if op.isCommit && (op.priority == background || op.priority == occasional) {
+		return op.bytes
+	}
+	return 0
+}
+
 // isUnderRepair reports whether a server of part's replica set needs repair.
 func (a *admission) isUnderRepair(part *wire.Part) bool {
 	shared := a.process.Scheduler
@@ -111,7 +119,7 @@ func (a *admission) isUnderRepair(part *wire.Part) bool {
 
 // submitRequest starts a background request when the scheduler allows it.
 func (h *Frontend) submitRequest(op *operation, request *wire.Request) {
-	task, failure := scheduler.Task{Cost: op.cost, EndsTransaction: op.isCommit}, noSpareCapacity
+	task, failure := scheduler.Task{Cost: op.cost, EndsTransaction: op.isCommit, CommitBytes: op.getLargeCommitBytes()}, noSpareCapacity
 	task.DelaysRepair = slices.ContainsFunc(request.GetCommit().GetParts(), h.admission.isUnderRepair)
 	if timeoutMs := cmp.Or(request.TimeoutMs, request.GetCall().GetTimeoutMs()); timeoutMs != 0 {
 		task.Deadline = h.process.Now + time.Duration(timeoutMs)*time.Millisecond/4*3
@@ -125,12 +133,15 @@ func (h *Frontend) submitRequest(op *operation, request *wire.Request) {
 	}
 	task.Drop = func() {
 		h.process.Counters.OverloadRefusals++
+		h.process.Counters.BackgroundRefusals++
 		op.cost = 0
+		h.process.Scheduler.AddCommitBytes(op.getLargeCommitBytes()) // which finish subtracts
 		h.finish(op, &wire.Response{Failure: failure})
 	}
 	task.Start = func() {
 		h.process.Counters.BackgroundRequests++
 		h.process.Scheduler.AddRunningCost(op.cost)
+		h.process.Scheduler.AddCommitBytes(op.getLargeCommitBytes())
 		h.startRequest(op, request)
 	}
 	op.session.schedule.Submit(task)

@@ -42,7 +42,8 @@ type pendingCommit struct {
 	sample      *affinity.Sample
 	plannedPuts plannedPuts
 	indexed     indexedCommit
-	writer      *copyWriter // or nil
+	lock        *advisoryLock // or nil
+	writer      *copyWriter   // or nil
 }
 
 // cachedWrite is a write whose result the client will cache.
@@ -83,7 +84,8 @@ func (cs *commitService) startCommit(op *operation, commit *wire.Commit, plan re
 	if (commit.ReturnsVersions || commit.IsBatch) && plan.IsChanged {
 		pending.plannedPuts = listPlannedPuts(commit.Parts)
 	}
-	pending.writer = cs.locks.trackWrites(commit, cs.locks.endCommittedLock(commit))
+	pending.lock = cs.locks.endCommittedLock(commit)
+	pending.writer = cs.locks.trackWrites(commit, pending.lock)
 	defer cs.locks.advanceCopies()
 	if commit.IsDirect {
 		cs.process.Counters.DirectCommits++
@@ -106,6 +108,11 @@ func (cs *commitService) startCommit(op *operation, commit *wire.Commit, plan re
 // finishCommit takes a coordinator's response, of which it keeps only the failure.
 func (cs *commitService) finishCommit(op *operation, outcome *wire.Response) {
 	pending, response := &op.commit, &op.group.response
+	if outcome.Failure == nil {
+		cs.locks.countTurn(pending.lock, &cs.process.Counters.LockTurnCommits)
+	} else {
+		cs.locks.countTurn(pending.lock, &cs.process.Counters.LockTurnAborts)
+	}
 	if pending.writer != nil {
 		cs.locks.copies.finishWrites(pending.writer, outcome.Failure, cs.process.Now)
 		cs.locks.advanceCopies()
@@ -171,19 +178,22 @@ func (cs *commitService) chooseCoordinator(commit *wire.Commit) uint32 {
 	if int(self) >= len(cs.replicaMarks) || cs.replicaMarks[self] != cs.markNumber {
 		return self
 	}
-	start := int(commit.AttemptNonce % uint64(len(servers)))
-	if commit.IsDirect {
-		// A hot object's commits wait for each other, so they share one coordinator, which then stops pacing.
-		start = int(self) + len(servers)/2
-	}
+	start, nearest := int(commit.AttemptNonce%uint64(len(servers))), self
 	for i := range servers {
 		server := servers[(start+i)%len(servers)].Id
 		isNear := len(cs.process.Layout.PreferredZones) == 0 || servers[(start+i)%len(servers)].Zone == cs.process.Layout.FindServer(self).GetZone()
-		if isNear && cs.replicaMarks[server] != cs.markNumber && cs.links.IsResponsive(server) {
+		if !isNear || cs.replicaMarks[server] == cs.markNumber || !cs.links.IsResponsive(server) {
+			continue
+		}
+		if !commit.IsDirect {
 			return server
 		}
+		// Each batch on a hot object waits for its predecessor's decision, so their rate is one per round trip to the coordinator.
+		if nearest == self || cs.links.GetRoundTrip(server) < cs.links.GetRoundTrip(nearest) {
+			nearest = server
+		}
 	}
-	return self
+	return nearest
 }
 
 // HandleForwardedCommits must precede the rest of batch, which may hold vote replies for them.

@@ -1,6 +1,3 @@
-// Package frontend serves the clients that are connected to one server. It admits their requests,
-// forwards reads to the shards' leaders and commits to a coordinator, and pushes invalidations. It is
-// a deterministic state machine, and a waiting request is a table row.
 package frontend
 
 import (
@@ -89,7 +86,7 @@ func New(
 	h.catalogs = catalogCache{process: state, routes: routes, calls: &h.calls}
 	h.locks = lockService{
 		process: state, routes: routes, limits: &h.limits, calls: &h.calls, locator: &h.locator, sessions: &h.sessions,
-		byID: map[uint64]*advisoryLock{},
+		placer: h.placer, byID: map[uint64]*advisoryLock{},
 		lockQueueTable: lockQueueTable{
 			lockQueues: map[lockQueueName]*lockQueue{}, waitersByName: map[waiterName]*lockRequest{},
 			lockStatistics: lockStatistics{byKey: map[string]*keyStatistics{}},

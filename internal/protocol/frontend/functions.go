@@ -79,6 +79,7 @@ func (h *Frontend) runFunction(request *wire.CallRequest, reply func(*wire.Respo
 	h.RunCall(request, func(response *wire.Response) {
 		if response.Failure.GetCode() == wire.Code_CODE_OVERLOADED {
 			h.process.Counters.OverloadRefusals++
+			h.process.Counters.CallQueueRefusals++
 		}
 		reply(response)
 	})

@@ -43,7 +43,7 @@ func (lc *locator) getShard(key string) uint32 {
 // chooseShard returns the shard to ask for key first. It skips each hint whose shard has no leader.
 func (lc *locator) chooseShard(key string, location, nearbyLocation uint32) uint32 {
 	if shard, isWatched := lc.findWatchedShard(key); isWatched {
-		return shard // P5
+		return shard // watchers load only the copy of the shard that answered the subscription (P5)
 	}
 	isUsable := func(shard uint32) bool { return keyspace.IsMovable(key) && lc.routes.FindLeader(shard) != 0 }
 	if shard := wire.DecodeLocation(location, 0); location != 0 && isUsable(shard) {

@@ -34,7 +34,9 @@ type waitList struct {
 	// arrivalCount and grantCount count all requests so far.
 	arrivalCount, grantCount int
 	// stalledTime sums the times in which requests have waited for long after the end of the last lease, as in a failover.
+	// It includes the turns of slow clients, which get fewer as the queue grows.
 	stalledTime, leaseEndsAt time.Duration
+	slowTurnStartedAt        time.Duration // 0 unless the last grant went to a slow client
 
 	// These are from the last measureDelay, and zero while no request waits.
 	measuredAt     time.Duration
@@ -54,6 +56,9 @@ func (w *waitList) addWaiter(r *lockRequest) {
 
 // measureStall returns the length of the current stall, or 0. A request must be waiting.
 func (w *waitList) measureStall(now time.Duration) time.Duration {
+	if w.slowTurnStartedAt != 0 {
+		return now - max(w.slowTurnStartedAt, w.waiters[0].arrivedAt)
+	}
 	if gap := now - max(w.leaseEndsAt, w.waiters[0].arrivedAt); gap > timeouts.Poll {
 		return gap
 	}
@@ -61,9 +66,11 @@ func (w *waitList) measureStall(now time.Duration) time.Duration {
 }
 
 // recordGrant precedes the first lease of the grant, and the removal of its members.
-func (w *waitList) recordGrant(now time.Duration, memberCount int) {
+func (w *waitList) recordGrant(now time.Duration, memberCount int, isClientSlow bool) {
 	w.stalledTime += w.measureStall(now)
-	w.grantCount += memberCount
+	if w.grantCount, w.slowTurnStartedAt = w.grantCount+memberCount, 0; isClientSlow {
+		w.slowTurnStartedAt = now
+	}
 }
 
 func (w *waitList) removeWaiter(r *lockRequest) {
@@ -98,11 +105,12 @@ func (w *waitList) exceedsWait(r *lockRequest, aheadCount int, marginCount, now 
 	return age+w.servingTime/time.Duration(w.servedCount)*time.Duration(aheadCount)-marginCount*(r.maxWait/marginDivisor) > r.maxWait
 }
 
-// measureDelay returns the requests of the clients that are not suspended.
+// measureDelay returns the requests that are not postponed, and whose clients are not suspended.
 func (w *waitList) measureDelay(now time.Duration) (active []*lockRequest) {
 	active = w.waiters
-	if isSuspended := func(r *lockRequest) bool { return r.queue.session.grants.isSuspended(now) }; slices.ContainsFunc(active, isSuspended) {
-		active = slices.DeleteFunc(slices.Clone(active), isSuspended)
+	isPassed := func(r *lockRequest) bool { return r.isPostponed() || r.queue.session.grants.isSuspended(now) }
+	if slices.ContainsFunc(active, isPassed) {
+		active = slices.DeleteFunc(slices.Clone(active), isPassed)
 	}
 	w.measuredAt, w.suspendedCount = now, len(w.waiters)-len(active)
 	if len(active) > 0 {
@@ -153,6 +161,7 @@ func (ls *lockService) admitLockRequest(q *lockQueue, r *lockRequest) *wire.Fail
 		return nil
 	}
 	ls.process.Counters.OverloadRefusals++
+	ls.process.Counters.LockQueueRefusals++
 	return wire.NewLockQueueFailure(q.key, len(w.waiters), !isTooLong)
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -31,8 +32,8 @@ type remoteCopy struct {
 	readNumber uint64      // of the read in progress, or 0
 	writer     *copyWriter // the last commit that writes the object, until it has finished
 
-	// writerNumbers has copyTable.writerCount at the last two commits that wrote the object, the newest first.
-	writerNumbers [2]uint64
+	// writerNumbers has copyTable.writerCount at the last commits that wrote the object, the newest first.
+	writerNumbers [4]uint64
 
 	pendingSince, usedAt time.Duration
 	unusedReadCount      int // after invalidations, since usedAt
@@ -67,15 +68,16 @@ func (c *remoteCopy) isPending() bool {
 	return c.readNumber != 0 || c.writer != nil && (c.item == nil || c.writer.mayAbort)
 }
 
-// isFrequentlyWritten reports whether the next batch is likely to use the object too.
-func (c *remoteCopy) isFrequentlyWritten() bool {
+// isFrequentlyWritten reports whether the last writeCount writes suggest that the next batch uses the object too.
+func (c *remoteCopy) isFrequentlyWritten(writeCount uint64) bool {
 	const maxCommitDistance = 3
-	return c.writerNumbers[1] != 0 && c.writerNumbers[0]-c.writerNumbers[1] <= maxCommitDistance
+	first := c.writerNumbers[writeCount-1]
+	return first != 0 && c.writerNumbers[0]-first <= maxCommitDistance*(writeCount-1)
 }
 
 // isContested reports whether others write the object so often that a batch must lock it.
 func (c *remoteCopy) isContested(now time.Duration) bool {
-	return c != nil && c.foreignWriteAt[1] != 0 && now < c.foreignWriteAt[1]+backlogWindow
+	return c != nil && c.foreignWriteAt[1] != 0 && now < c.foreignWriteAt[1]+timeouts.Stall
 }
 
 func (c *remoteCopy) recordForeignWrite(now time.Duration) {
@@ -168,7 +170,8 @@ func (t *copyTable) beginWrites(writer *copyWriter, now time.Duration) {
 	t.writers = append(t.writers, writer)
 	t.writerCount++
 	for _, c := range writer.copies {
-		c.writerNumbers = [2]uint64{t.writerCount, c.writerNumbers[0]}
+		copy(c.writerNumbers[1:], c.writerNumbers[:])
+		c.writerNumbers[0] = t.writerCount
 		t.setItem(c, nil)
 		c.writer, c.pendingSince = writer, now
 	}

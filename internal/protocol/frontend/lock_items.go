@@ -76,7 +76,7 @@ func (ls *lockService) collectItems(lock *advisoryLock) (result grantItems) {
 			result.addCopy(key, ls.copies.openCopy(key, 0, ls.process.Now))
 		}
 	}
-	isUnlikely := func(c *remoteCopy) bool { return !c.isFrequentlyWritten() }
+	isUnlikely := func(c *remoteCopy) bool { return !c.isFrequentlyWritten(2) }
 	result.pending = append(result.pending[:readCount], slices.DeleteFunc(result.pending[readCount:], isUnlikely)...)
 	return result
 }
@@ -106,14 +106,27 @@ func (ls *lockService) compareCopies(lock *advisoryLock, known map[string]*wire.
 	return items
 }
 
-// awaitCopies reports whether lock should wait for the pending copies of items. If so, it calls resume afterwards.
-func (ls *lockService) awaitCopies(lock *advisoryLock, items grantItems, resume func()) bool {
+// checkCopies returns a function that reports whether a grant with items need not wait for a pending copy.
+func (ls *lockService) checkCopies(items grantItems) (isReady func() bool) {
 	isAwaited := func(c *remoteCopy) bool { return c.isPending() && ls.process.Now < c.pendingSince+maxPendingTime }
-	isReady := func() bool { return lock.isEnded || !slices.ContainsFunc(items.pending, isAwaited) }
-	if isReady() {
+	return func() bool { return !slices.ContainsFunc(items.pending, isAwaited) }
+}
+
+// deferLock lets the next clients take their turns until isReady returns true. lock keeps its age, and so is the next
+// then. It returns false if lock must keep its objects while it waits, because it has others or might starve.
+func (ls *lockService) deferLock(lock *advisoryLock, isReady func() bool) bool {
+	const maxDeferralCount = 3
+	q := lock.queue
+	if len(lock.shards) > 1 || q.deferralCount >= maxDeferralCount {
 		return false
 	}
-	ls.copyWaiters = append(ls.copyWaiters, copyWaiter{isReady, resume})
+	q.deferralCount++
+	ls.endLock(lock, nil)
+	ls.waitUntil(isReady, func() {
+		if q.pending == lock {
+			ls.startLock(q, 0)
+		}
+	})
 	return true
 }
 
@@ -123,7 +136,11 @@ func (ls *lockService) planLockedReads(lock *advisoryLock, keys []string) []call
 	if len(keys) == 0 {
 		return nil
 	}
-	return ls.locator.splitRead(&wire.ReadRequest{Keys: keys, IsForUpdate: true, Transaction: lock.id, SkipsCache: true})
+	read := &wire.ReadRequest{Keys: keys, IsForUpdate: true, Transaction: lock.id, SkipsCache: true}
+	if lock.usesCopies {
+		read.Mode = wire.ReadMode_READ_MODE_OMIT_MOVING
+	}
+	return ls.locator.splitRead(read)
 }
 
 // recordLateReads takes a read, which may be nil, under lock.
@@ -144,9 +161,30 @@ func (ls *lockService) listLateReads(lock *advisoryLock, isLocal bool) []string 
 		return nil
 	}
 	canRead := lock.queue.session.canRead
-	return slices.DeleteFunc(lock.queue.statistics.listLateReads(ls.process.Now), func(key string) bool {
+	return slices.DeleteFunc(addSiblings(lock.queue.statistics.listLateReads(ls.process.Now), lock), func(key string) bool {
 		return canRead != nil && !canRead(key) || ls.leadsShard(ls.locator.chooseShard(key, 0, 0)) != isLocal
 	})
+}
+
+// addSiblings adds to keys the objects to which the contended object of lock refers with the same label as to one of them.
+// A run that has chosen one of those may choose any.
+func addSiblings(keys []string, lock *advisoryLock) []string {
+	index := slices.IndexFunc(lock.items, func(item *wire.Item) bool { return item.Key == lock.queue.key })
+	if index < 0 || len(keys) == 0 || len(lock.items[index].Content) > maxReferentBytes {
+		return keys
+	}
+	var labels []string
+	for label, key := range wire.AllRefs(lock.items[index].Content) {
+		if slices.Contains(keys, key) && !slices.Contains(labels, label) {
+			labels = append(labels, label)
+		}
+	}
+	for _, key := range listReferents(lock.queue.session, lock.items[index:index+1], labels) {
+		if len(keys) < maxLateReads && !slices.Contains(keys, key) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
 }
 
 func indexItems(items []*wire.Item) map[string]*wire.Item {

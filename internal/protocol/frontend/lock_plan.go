@@ -127,8 +127,8 @@ func (ls *lockService) planFirstLock(lock *advisoryLock, oldest *lockRequest) []
 func (ls *lockService) needsAllShards(lock *advisoryLock) bool {
 	isContested := func(key string) bool { return ls.copies.findCopy(key).isContested(ls.process.Now) }
 	return !lock.usesCopies || slices.ContainsFunc(lock.members, func(r *lockRequest) bool {
-		// A batch also fails with its predecessor, so one wasted grant means little.
-		return r.GrantCount > 1 || r.sharesReads() && r.hasUnwrittenReads() || r.itemCount >= wideItemCount ||
+		// A batch also fails with its predecessor, so two wasted grants mean little.
+		return r.GrantCount > 2 || r.sharesReads() && r.hasUnwrittenReads() || r.itemCount >= wideItemCount ||
 			!r.canShareLock() || lock.queue.hasLongRun(r) || r.hasOtherKey(lock.shards[0], isContested)
 	})
 }

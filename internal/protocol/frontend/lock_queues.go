@@ -45,10 +45,11 @@ type lockQueueName struct {
 // covers the others too.
 type lockQueue struct {
 	lockQueueName
-	statistics   *keyStatistics
-	requests     []*lockRequest // oldest first
-	pending      *advisoryLock  // that is being acquired
-	overlapScore int            // see recordOverlap
+	statistics    *keyStatistics
+	requests      []*lockRequest // oldest first
+	pending       *advisoryLock  // that is being acquired
+	deferralCount int            // of pending; see deferLock
+	overlapScore  int            // see recordOverlap
 }
 
 type lockRequest struct {
@@ -57,6 +58,7 @@ type lockRequest struct {
 	bytes              int
 	itemCount          int
 	arrivedAt, maxWait time.Duration
+	postponement       time.Duration // see turnAverages
 	queue              *lockQueue
 	// These are the counts of its waitList when it arrived.
 	arrivalNumber, earlierGrantCount int
@@ -75,7 +77,7 @@ func (q *lockQueue) countNextMembers() int {
 	candidates, runTime := q.requests[:min(len(q.requests), maxBatchMembers)], time.Duration(0)
 	for index, r := range candidates {
 		runTime += r.getRunTime()
-		if index > 0 && runTime > max(maxBatchRunTime, maxBatchRoundTrips*time.Duration(r.RoundTripUs)*time.Microsecond) {
+		if index > 0 && runTime > max(maxBatchRunTime, maxBatchRoundTrips*r.getRoundTrip()) {
 			return index
 		}
 		if index > 0 && q.hasLongRun(r) && r.addsContendedKey(candidates[0]) {
@@ -100,6 +102,7 @@ func (ls *lockService) requestLock(s *session, request *wire.Request) {
 		q = &lockQueue{lockQueueName: name, statistics: statistics}
 	}
 	r.queue, r.maxWait = q, r.computeMaxWait()
+	r.postponement = q.statistics.averages.computePostponement(r)
 	if failure := ls.admitLockRequest(q, r); failure != nil {
 		ls.sessions.sendResponse(s, request.Id, &wire.Response{Failure: failure})
 		return

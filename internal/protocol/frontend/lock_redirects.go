@@ -35,13 +35,21 @@ func (ls *lockService) redirectRequests(q *lockQueue, key string) {
 	for _, r := range slices.Clone(q.requests) {
 		if shard, found := r.findShard(key); found && r.mayRedirect() {
 			shard = ls.locator.chooseShard(key, 0, wire.EncodeLocation(shard))
-			redirect := &wire.LockGrant{Key: key, Shards: []uint32{shard}, LeaderHttpAddress: ls.getLeaderAddress(shard)}
+			leader := ls.findLeader(shard)
+			redirect := &wire.LockGrant{Key: key, Shards: []uint32{shard}, LeaderAddress: leader.GetAddress(), LeaderHttpAddress: leader.GetHttpAddress()}
 			ls.process.Counters.LockRedirects++
 			ls.answerLockRequest(r, &wire.Response{Grant: redirect})
 		}
 	}
 }
 
-func (ls *lockService) getLeaderAddress(shard uint32) string {
-	return ls.process.Layout.FindServer(ls.routes.FindLeader(shard)).GetHttpAddress()
+// hasLostLeadership reports whether lock has queued at this server as the leader of its object, and another leads now.
+// That one gets the new requests, and each turn through this one would cost it several round trips.
+func (ls *lockService) hasLostLeadership(lock *advisoryLock) bool {
+	return lock.wasLeader && !ls.leadsShard(lock.shards[0]) && ls.routes.FindLeader(lock.shards[0]) != 0
+}
+
+// findLeader returns nil if shard has no known leader.
+func (ls *lockService) findLeader(shard uint32) *wire.ServerInfo {
+	return ls.process.Layout.FindServer(ls.routes.FindLeader(shard))
 }

@@ -29,6 +29,8 @@ type keyStatistics struct {
 	requestCount  int // decays
 	backlogEndsAt time.Duration
 	lateReads     []lateRead // oldest first
+	turn          turnTimer
+	averages      turnAverages
 }
 
 // lateRead is an object that a run has had to read under its lock. The next grants

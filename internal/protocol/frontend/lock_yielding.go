@@ -34,7 +34,7 @@ func (ls *lockService) chooseLockPriority(oldest *lockRequest) uint64 {
 	if oldest.isSlow() && oldest.mayYield(ls.process.Now) {
 		return ls.process.GetClusterTime() - uint64((ls.process.Now - oldest.arrivedAt).Microseconds())
 	}
-	return oldest.Priority
+	return oldest.Priority + uint64(oldest.postponement.Microseconds())
 }
 
 // setYielding completes part, which belongs to a lock whose oldest request is r.

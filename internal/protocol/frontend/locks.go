@@ -40,6 +40,7 @@ type lockService struct {
 	calls    *callTable
 	locator  *locator
 	sessions *sessionTable
+	placer   *affinity.Placer
 
 	lockQueueTable
 	byID        map[uint64]*advisoryLock
@@ -69,6 +70,8 @@ type advisoryLock struct {
 	isEnded, needsRestart       bool
 	// usesCopies is set if the contended object has a backlog, and this front end leads it and so sees its commits.
 	usesCopies bool
+	wasLeader  bool // of the first shard, when this front end asked for its part
+	isTimed    bool // see turnTimer
 }
 
 // startLock starts to acquire a lock for the requests of q, in place of any that is being acquired.
@@ -97,6 +100,7 @@ func (ls *lockService) startLock(q *lockQueue, restartCount int) {
 		return
 	}
 	calls := ls.planFirstLock(lock, oldest)
+	lock.wasLeader = ls.leadsShard(calls[0].request.Shard)
 	ls.startLockStep(lock, calls, func(response *wire.Response) {
 		switch code := response.Failure.GetCode(); {
 		case len(response.Redirects) > 0 || code == wire.Code_CODE_LOCKED:
@@ -105,8 +109,9 @@ func (ls *lockService) startLock(q *lockQueue, restartCount int) {
 			ls.answerLockRequest(oldest, &wire.Response{Failure: response.Failure})
 			ls.startLock(q, 0)
 		default:
-			lock.items = response.Items
+			lock.addItems(response.Items)
 			lock.usesCopies = q.statistics.hasBacklog(ls.process.Now) && ls.leadsShard(lock.shards[0])
+			ls.beginTurn(lock)
 			ls.waitUntil(func() bool { return !ls.isPausedByMoves(lock) }, func() { ls.chooseMembers(lock) })
 		}
 	})
@@ -117,6 +122,8 @@ func (ls *lockService) startLockStep(lock *advisoryLock, calls []call, done func
 	for i := range calls {
 		if part := calls[i].request.Lock; part != nil {
 			lock.queue.requests[0].setYielding(part, ls.process.Now)
+			// A rerun needs few of the objects that its last run has read, and a move takes several round trips.
+			part.OmitsMoving = lock.queue.statistics.hasBacklog(ls.process.Now) && ls.leadsShard(calls[i].request.Shard)
 		}
 		if request := &calls[i].request; request.Lock != nil && !slices.Contains(lock.shards, request.Shard) {
 			lock.shards = append(lock.shards, request.Shard)
@@ -180,12 +187,16 @@ func (ls *lockService) chooseMembers(lock *advisoryLock) {
 }
 
 func (ls *lockService) lockAllParts(lock *advisoryLock) {
+	ls.enterPhase(lock, &ls.process.Counters.LockTurnShardMicroseconds)
 	ls.startLockStep(lock, ls.planAllLocks(lock), func(response *wire.Response) {
-		lock.items = append(lock.items, response.Items...)
+		lock.addItems(response.Items)
 		switch {
 		case response.Failure.GetCode() == wire.Code_CODE_LOCKED:
 			ls.restartLock(lock, response.Failure)
 		case response.Failure == nil && len(response.Redirects) > 0 && lock.restartCount < maxRedirects:
+			lock.restartCount++
+			ls.lockAllParts(lock)
+		case response.Failure == nil && lock.mayHaveBeenPassed(response.Items):
 			lock.restartCount++
 			ls.lockAllParts(lock)
 		default: // the commit reports any other failure
@@ -194,23 +205,54 @@ func (ls *lockService) lockAllParts(lock *advisoryLock) {
 	})
 }
 
+// mayHaveBeenPassed reports whether l, which has no queue and follows a wasted grant, should compare its reads again.
+// If items has a prepared write, that batch may have changed the other shards after they had answered.
+func (l *advisoryLock) mayHaveBeenPassed(items []*wire.Item) bool {
+	return l.queue.key == "" && l.members[0].GrantCount > 0 && l.restartCount < maxImmediateRestarts && len(l.shards) > 1 &&
+		slices.ContainsFunc(items, func(item *wire.Item) bool { return item.SpeculativeBallot != 0 })
+}
+
 // fetchReferents completes the items of lock and grants it. It has waited for pending copies waitCount times.
 func (ls *lockService) fetchReferents(lock *advisoryLock, waitCount int) {
 	const maxWaitCount = 2 // for the members' reads, and for their referents
 	if lock.isEnded {
 		return
 	}
+	ls.enterPhase(lock, &ls.process.Counters.LockTurnCopyMicroseconds)
 	items := ls.collectItems(lock)
 	defer ls.advanceCopies()
-	if waitCount < maxWaitCount && ls.awaitCopies(lock, items, func() { ls.fetchReferents(lock, waitCount+1) }) {
+	if isReady := ls.checkCopies(items); waitCount < maxWaitCount && !isReady() {
+		for _, c := range items.pending {
+			if c.isFrequentlyWritten(uint64(len(c.writerNumbers))) { // each batch waits for its predecessor's vote on that shard
+				ls.placer.ExpediteMove(c.key)
+			}
+		}
+		if !ls.deferLock(lock, isReady) {
+			ls.waitUntil(func() bool { return lock.isEnded || isReady() }, func() { ls.fetchReferents(lock, waitCount+1) })
+		}
 		return
 	}
-	lock.items, lock.staleKeys = append(lock.items, items.copies...), items.missingKeys
+	lock.items, lock.staleKeys = append(lock.items, items.copies...), append(lock.staleKeys, items.missingKeys...)
 	calls := append(ls.planLockedReads(lock, items.unreadKeys), planScans(lock.members)...)
 	ls.startLockStep(lock, calls, func(response *wire.Response) {
 		lock.items, lock.pages = append(lock.items, response.Items...), response.Pages
+		if lock.usesCopies && len(response.Items) < len(items.unreadKeys) {
+			found := indexItems(response.Items)
+			lock.staleKeys = append(lock.staleKeys, slices.DeleteFunc(items.unreadKeys, func(key string) bool { return found[key] != nil })...)
+		}
 		ls.grantLock(lock)
 	})
+}
+
+// addItems takes the items of a response to a wire.ShardLock. Those of moving objects have no version.
+func (l *advisoryLock) addItems(items []*wire.Item) {
+	for _, item := range items {
+		if item.Version == 0 && !item.Absent {
+			l.staleKeys = append(l.staleKeys, item.Key)
+		} else {
+			l.items = append(l.items, item)
+		}
+	}
 }
 
 // omitPreparedWrites makes a transaction that has failed to use many grants read those objects again. Two
@@ -235,10 +277,12 @@ func (ls *lockService) grantLock(lock *advisoryLock) {
 		return
 	}
 	lock.omitPreparedWrites()
+	ls.enterPhase(lock, &ls.process.Counters.LockTurnClientMicroseconds)
 	ls.process.Counters.LockGrants++
 	ls.process.Counters.BatchMembers += uint64(len(lock.members))
 	lock.lease, lock.grantedAt, lock.memberCount = computeLease(lock.members), now, len(lock.members)
-	q.statistics.recordGrant(now, lock.memberCount)
+	q.statistics.recordGrant(now, lock.memberCount, q.statistics.averages.isClientSlow(lock.members[0]))
+	q.statistics.averages.recordGrant(lock.members[0], now)
 	ls.renewLock(lock, lock.lease)
 	brief := &wire.LockGrant{Lock: lock.id, LeaseUs: uint32(lock.lease.Microseconds())}
 	grant := &wire.LockGrant{
@@ -246,11 +290,12 @@ func (ls *lockService) grantLock(lock *advisoryLock) {
 		WaitUs: uint32((now - lock.members[0].arrivedAt).Microseconds()),
 	}
 	if q.key != "" {
-		grant.LeaderHttpAddress = ls.getLeaderAddress(lock.shards[0])
+		grant.LeaderHttpAddress = ls.findLeader(lock.shards[0]).GetHttpAddress()
 	}
 	for _, member := range lock.members {
 		grant.Members = append(grant.Members, member.Member)
 		lock.requestBytes += member.bytes
+		ls.countTurn(lock, &ls.process.Counters.LockTurnMembers)
 	}
 	// The leaders keep the members' keys for as long as the client renews the lease, so the lock counts as a request.
 	ls.lockRequestCount++
@@ -260,7 +305,7 @@ func (ls *lockService) grantLock(lock *advisoryLock) {
 		ls.answerLockRequest(member, &wire.Response{Grant: brief})
 	}
 	q.session.grants.recordGrant(now, lock.lease)
-	q.pending, q.overlapScore = nil, max(q.overlapScore-1, 0)
+	q.pending, q.deferralCount, q.overlapScore = nil, 0, max(q.overlapScore-1, 0)
 	lock.members, lock.items, lock.pages = nil, nil, nil
 	ls.startLock(q, 0)
 }
@@ -297,6 +342,7 @@ func (ls *lockService) endLock(lock *advisoryLock, parts []*wire.Part) {
 		return
 	}
 	lock.isEnded = true
+	ls.enterPhase(lock, &ls.process.Counters.LockTurnHandoffMicroseconds)
 	delete(ls.byID, lock.id)
 	if lock.lease != 0 {
 		ls.lockRequestCount--
@@ -332,6 +378,8 @@ func (ls *lockService) beginLockedRequest(lock *advisoryLock, request *wire.Requ
 		ls.endLock(lock, request.GetValidate().Parts)
 	case commit == nil || len(commit.GroupChanges) > 0: // the front end first reads the objects that move
 		ls.extendLock(lock)
+		ls.countTurn(lock, &ls.process.Counters.LockTurnReads)
+		ls.enterPhase(lock, &ls.process.Counters.LockTurnReadMicroseconds)
 		ls.recordLateReads(lock, request.GetRead())
 	}
 }
@@ -369,6 +417,9 @@ func (ls *lockService) advanceLocks() {
 		switch q := lock.queue; {
 		case q.pending == lock && (lock.needsRestart || q.session.isClosed):
 			ls.startLock(q, lock.restartCount)
+		case q.pending == lock && ls.hasLostLeadership(lock):
+			ls.redirectRequests(q, q.key)
+			ls.startLock(q, 0)
 		case lock.lease != 0 && (q.session.isClosed || ls.process.Now > lock.expiresAt+min(lock.lease, timeouts.Outage)):
 			ls.endLock(lock, nil)
 		}

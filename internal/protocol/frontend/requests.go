@@ -96,6 +96,7 @@ func (h *Frontend) admitRequest(op *operation, request *wire.Request) {
 	switch failure := h.admission.admit(op); {
 	case failure != nil:
 		h.process.Counters.OverloadRefusals++
+		h.process.Counters.RequestLimitRefusals++
 		response := &wire.Response{Failure: failure}
 		s.schedule.WriteLimit(response)
 		h.sessions.sendResponse(s, request.Id, response)
@@ -115,6 +116,7 @@ func (h *Frontend) enqueueRequest(op *operation, request *wire.Request) {
 			h.startRequest(op, request)
 		} else {
 			h.process.Counters.OverloadRefusals++
+			h.process.Counters.QueueDelayRefusals++
 			h.finish(op, &wire.Response{Failure: saturatedFailure})
 		}
 	})

@@ -41,6 +41,12 @@ func ComputeStorageDelay(readDelay, fullDuration time.Duration) time.Duration {
 // IsOutlier reports whether delay is far above baselineDelay.
 func IsOutlier(delay, baselineDelay time.Duration) bool { return delay > 2*baselineDelay+outlierMargin }
 
+// FindMedian sorts scores, which must not be empty, and returns the upper median.
+func FindMedian(scores []time.Duration) time.Duration {
+	slices.Sort(scores)
+	return scores[len(scores)/2]
+}
+
 // SmoothTickLag returns tickLag after a tick that came elapsed after the last one, and was late by lateness.
 // A saturated event loop adds little to it, because it bounds the work of one iteration, and so does a single pause.
 func SmoothTickLag(tickLag, elapsed, lateness time.Duration) time.Duration {
@@ -68,7 +74,7 @@ func (t *Tracker) Update(now, score time.Duration, peerScores []time.Duration) {
 	if t.updatedAt = now; t.isSlow || score >= severeScore {
 		step = maxStep
 	}
-	if slices.Sort(peerScores); len(peerScores) == 0 || !IsOutlier(score, peerScores[len(peerScores)/2]) {
+	if len(peerScores) == 0 || !IsOutlier(score, FindMedian(peerScores)) {
 		step = -step
 	}
 	t.outlierTime = min(max(t.outlierTime+step, 0), slowDuration)

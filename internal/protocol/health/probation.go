@@ -11,6 +11,10 @@ const (
 	maxProbation         = 4 * time.Minute
 	// failureMemory is the healthy time after which a failure counts as a first one.
 	failureMemory = 10 * time.Minute
+	// A probation lasts for minRepeatedProbation after the server's score, as a mean over meanScoreMemory, has last exceeded
+	// twice that of most peers by recoveryMargin.
+	recoveryMargin  = outlierMargin / 4
+	meanScoreMemory = 700 * time.Millisecond
 )
 
 // Probation is how long another server must have been healthy before a leader returns shards to it. Their return only
@@ -18,6 +22,9 @@ const (
 // probation still coordinates, and replaces a leader that has failed. The zero value is that of a new process.
 type Probation struct {
 	duration time.Duration // 0 before the first failure
+
+	meanExcess    time.Duration // of its score over twice the baseline
+	extendedUntil time.Duration
 }
 
 // RecordFailure records that the server has become silent or degraded after healthyDuration. A failure that follows
@@ -33,3 +40,22 @@ func (p *Probation) RecordFailure(healthyDuration time.Duration) {
 
 // GetDuration returns the length of the probation.
 func (p *Probation) GetDuration() time.Duration { return max(p.duration, timeouts.Settling) }
+
+// RecordScore is called on each tick while the server is degraded or on probation, unless it is catching up. baselineScore is
+// the median of the caller's peers. Without its shards, a server on a contended host is just below the limit of slowness,
+// and would exceed it again as soon as it got them back.
+func (p *Probation) RecordScore(now, elapsed, score, baselineScore time.Duration, isDegraded bool) {
+	if p.duration == 0 {
+		return
+	}
+	excess := min(max(score-2*baselineScore, 0), outlierMargin)
+	p.meanExcess += (excess - p.meanExcess) * min(elapsed, meanScoreMemory) / meanScoreMemory
+	if !isDegraded && p.meanExcess > recoveryMargin {
+		p.extendedUntil = now + minRepeatedProbation
+	}
+}
+
+// IsRunning reports whether the probation of a server that has been healthy for healthyDuration lasts at now.
+func (p *Probation) IsRunning(now, healthyDuration time.Duration) bool {
+	return healthyDuration < p.GetDuration() || now < p.extendedUntil
+}

@@ -76,6 +76,9 @@ func (t *Table) recordReceipt(l *link, batch *wire.PeerBatch, isReset bool) {
 	isNewConnection := l.isBroken || l.heardAt == 0
 	if isNewConnection { // the silence was no delay
 		l.accrual.Reset()
+	} else if l.isSilent() {
+		t.process.Counters.EndedSilences++
+		t.recordSilence(l, true)
 	}
 	l.accrual.RecordMessage(now)
 	if isNewConnection || isReset || l.isSilent() { // the timed ping may have been lost
@@ -139,9 +142,11 @@ func (t *Table) needsPing(l *link) bool {
 // Tick pings and suspects servers.
 func (t *Table) Tick() {
 	now := t.process.Now
-	t.tickLag = health.SmoothTickLag(t.tickLag, now-t.lastTick, t.monitor.Tick(now, TickInterval))
-	t.lastTick = now
+	t.tickLateness = t.monitor.Tick(now, TickInterval)
+	t.tickLag = health.SmoothTickLag(t.tickLag, now-t.lastTick, t.tickLateness)
 	t.updatePosition()
+	t.updateProbations(now - t.lastTick)
+	t.lastTick = now
 	for _, l := range t.active {
 		if l.server == t.process.Server {
 			continue
@@ -160,6 +165,7 @@ func (t *Table) Tick() {
 	}
 	t.updateUnresponsiveServers()
 	t.deactivateLinks()
+	t.silences, t.newSilences = t.newSilences, nil
 }
 
 // probe pings the server. One that has left the layout cannot answer, and is suspected in the same time.
@@ -177,6 +183,7 @@ func (t *Table) updateLevel(l *link) {
 		return
 	}
 	t.process.Counters.Suspicions++
+	t.recordSilence(l, false)
 	if wasAlive && l.isReplicationPeer && !l.accrual.IsReported() {
 		t.shareSuspicion(l.server)
 	}
@@ -214,7 +221,7 @@ func (t *Table) GetStableDuration(server uint32) time.Duration {
 
 // IsOnProbation reports whether server has not been healthy for long enough to get its shards back.
 func (t *Table) IsOnProbation(server uint32) bool {
-	return t.GetStableDuration(server) < t.get(server).probation.GetDuration()
+	return t.get(server).probation.IsRunning(t.process.Now, t.GetStableDuration(server))
 }
 
 // HasFailedRepeatedly reports whether server is on a probation that is longer than that after a first failure.

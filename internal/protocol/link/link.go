@@ -1,9 +1,3 @@
-// Package link batches the messages between two servers and detects failures.
-//
-// Batches are numbered per pair. The receiver drops duplicates and reports a gap as a reset before
-// it delivers the next batch, and the sender learns of it too. So between two resets a link is a
-// reliable FIFO channel to one incarnation, whatever the transport does. Ballot confirmation (S8)
-// and the rule that a Prepare arrives at most once (S3) rely on that.
 package link
 
 import (
@@ -83,13 +77,15 @@ type Table struct {
 	lastTick   time.Duration
 	connected  connectedPeriod
 
-	nearestRoundTrip    time.Duration
-	resamplesUntil      time.Duration
-	isIsolated          bool
-	peerScores          []time.Duration
-	unresponsiveServers []uint32
-	tickLag             time.Duration // smoothed
-	storageDelay        time.Duration
+	nearestRoundTrip      time.Duration
+	resamplesUntil        time.Duration
+	isIsolated            bool
+	peerScores            []time.Duration
+	unresponsiveServers   []uint32
+	tickLag               time.Duration // smoothed
+	storageDelay          time.Duration
+	tickLateness          time.Duration
+	silences, newSilences []Silence
 }
 
 // NewTable returns the links of a process.
@@ -243,6 +239,9 @@ func (t *Table) Receive(from, relay uint32, batch *wire.PeerBatch) bool {
 	if batch.PathProbe {
 		l.hasHeardProbe = true
 		t.openBatch(l)
+		return false
+	}
+	if relay != 0 && t.isNeedlessTrial(l, batch) {
 		return false
 	}
 	wasAlive, wasDegraded := l.isAlive(), l.isDegraded

@@ -37,6 +37,15 @@ func (t *Table) updatePosition() {
 	t.isIsolated = reachedCount < min(peerCount, int(t.process.Layout.FaultTolerance))
 }
 
+// updateProbations follows updatePosition.
+func (t *Table) updateProbations(elapsed time.Duration) {
+	for _, l := range t.active {
+		if l.isReplicationPeer && l.server != t.process.Server && l.isAlive() && !l.isCatchingUp && (l.isDegraded || t.IsOnProbation(l.server)) {
+			l.probation.RecordScore(t.process.Now, elapsed, l.healthScore, health.FindMedian(t.peerScores), l.isDegraded)
+		}
+	}
+}
+
 // GetDistance returns the lowest round trip so far to a replication peer in another zone, and 0 for any other server.
 func (t *Table) GetDistance(server uint32) time.Duration { return t.get(server).distance }
 

@@ -98,6 +98,12 @@ func (t *Table) tickPath(l *link) {
 	}
 }
 
+// isNeedlessTrial reports whether the sender of a relayed batch has probably lost this server only because that has stalled.
+// The direct copy is then on its way, behind other batches, and taking this one would reset the link.
+func (t *Table) isNeedlessTrial(l *link, batch *wire.PeerBatch) bool {
+	return batch.Unreachable && l.relay == 0 && !l.isSilent() && !l.isBroken && t.monitor.HasStalledWithin(t.process.Now, timeouts.Stall)
+}
+
 // updatePath follows a batch that has arrived through relay, or directly if relay is 0. If either end
 // considered the link down, it answers through that relay.
 func (l *link) updatePath(batch *wire.PeerBatch, relay uint32, wasAlive bool) {

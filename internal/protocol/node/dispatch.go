@@ -71,7 +71,7 @@ func (n *Node) dispatch(from uint32, batch *wire.PeerBatch) {
 	}
 	n.paxos.HandleBatch(from, batch)
 	n.shards.HandleBatch(from, batch)
-	n.commits.HandleBatch(batch)
+	n.commits.HandleBatch(from, batch)
 	n.feed.HandleBatch(from, batch)
 	n.handleTransfers(from, batch)
 	n.handleRoutes(from, batch)

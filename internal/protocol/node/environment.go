@@ -80,6 +80,7 @@ type Limits struct {
 	MovesPerSecond        int // objects that automatic placement moves; 0 turns it off
 	Requests              int // client requests in progress
 	RequestBytes          int // each of: requests in progress of one priority, waiting lock requests, and the refreshes of views
+	CommitBytes           int // large commits in progress of which the server is a replica
 	RequestsPerClient     int
 	MaxListedParticipants int           // an attempt with more is wide (S18)
 	MinParallelInputs     int           // fewer are not worth waking other threads for
@@ -113,6 +114,7 @@ func DefaultLimits(memoryBytes int) Limits {
 		MovesPerSecond:        10_000,
 		Requests:              8192,
 		RequestBytes:          min(max(memoryBytes/32, 16<<20), 64<<20),
+		CommitBytes:           memoryBytes / 24,
 		RequestsPerClient:     4096,
 		MaxListedParticipants: coordinator.DefaultMaxListedParticipants,
 		MinParallelInputs:     16,

@@ -37,7 +37,7 @@ type layoutBase struct {
 
 // computeLayoutDigest puts the version in the upper half, so that digests can be ordered by it.
 func computeLayoutDigest(layout *wire.Layout) uint64 {
-	forgotten := 1 + uint32(layout.Fence.GetTerm())<<16
+	forgotten := 1 + uint32(layout.Fence.GetTerm())
 	for _, server := range layout.Forgotten {
 		forgotten = forgotten*1_000_003 + server
 	}

@@ -1,10 +1,3 @@
-// Package node is one server as a deterministic state machine: messages, disk completions and ticks
-// in, messages and disk writes out. It wires the protocol packages together and owns checkpoints.
-// The server and the simulator both drive it through an Environment.
-//
-// A commit passes through session server (admission), commit (coordinator), shard (validation, locks and the
-// vote) and paxos (replication), and back. Frequent inputs are queued, and handled by the next flush,
-// on several cores if there are many (inbox.go).
 package node
 
 import (
@@ -74,7 +67,7 @@ func New(config Config, env Environment) (*Node, error) {
 	limits, shardCount := config.Limits, len(config.Layout.Shards)
 	state := nodestate.NewState(config.Server, config.Incarnation, config.Layout)
 	n := &Node{store: config.Store, limits: limits, process: state, replicas: make([]*replicaData, shardCount)}
-	state.Scheduler.LargeCost = limits.LargeRequestCost
+	state.Scheduler.LargeCost, state.Scheduler.CommitBytes = limits.LargeRequestCost, limits.CommitBytes
 	watermarks := make([]uint64, shardCount)
 	n.links = link.NewTable(state, (*linkObserver)(n))
 	n.links.LocalLeaders = (*localLeaders)(n)

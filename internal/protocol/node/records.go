@@ -36,8 +36,9 @@ type storeRecord struct {
 
 // addRecords adds records and their copies to batch.
 func addRecords(batch *storage.Batch, records []storeRecord) error {
-	for _, r := range records {
+	for index, r := range records {
 		value, err := r.message.MarshalVT()
+		records[index] = storeRecord{} // it has copies of undecided commits, and the write may take seconds
 		if err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/health"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/link"
 )
 
 // A link that has just returned may be relayed until its direct path is probed. The status omits that.
@@ -58,6 +59,12 @@ func (n *Node) GetHealthDelays() HealthDelays {
 	delays.NearestRoundTrip, delays.TickLag, delays.Storage = n.links.GetScoreParts()
 	return delays
 }
+
+// GetSilences is link.Table.GetSilences.
+func (n *Node) GetSilences() []link.Silence { return n.links.GetSilences() }
+
+// GetTickLateness returns how late the last call of Tick was.
+func (n *Node) GetTickLateness() time.Duration { return n.links.GetTickLateness() }
 
 // IsSlow reports whether this server is much slower than most of its replication peers.
 func (n *Node) IsSlow() bool { return n.health.IsSlow() }

@@ -244,15 +244,28 @@ func (n *Node) endOutgoing(t *outgoingTransfer) {
 	}
 }
 
-// cancelTransfers follows a reset of the link to server, which may have lost chunks or acknowledgements.
+// cancelTransfers follows a reset of the link to server, which may have lost chunks or acknowledgements. It notifies
+// the receiver, which may have opened a transfer after its own reset, and would stay unready for transferIdleTimeout.
 func (n *Node) cancelTransfers(server uint32) {
 	for _, t := range n.outgoing {
-		if t.server == server {
-			n.endOutgoing(t)
+		if t.server != server || t.isEnded {
+			continue
+		}
+		if n.endOutgoing(t); t.sentCount > 0 {
+			n.sendCheckpointReply(server, &wire.CheckpointReply{Shard: t.data.replica.GetShard(), Transfer: t.id, Refused: true})
 		}
 	}
 	for _, t := range n.incoming {
 		if t.server == server && !t.isComplete() {
+			n.abandonIncoming(t)
+		}
+	}
+}
+
+// handleCancellation abandons the incoming transfer that its sender has cancelled, unless all its chunks have arrived.
+func (n *Node) handleCancellation(sender uint32, transferID uint64) {
+	for _, t := range n.incoming {
+		if t.server == sender && t.id == transferID && !t.isComplete() {
 			n.abandonIncoming(t)
 		}
 	}
@@ -269,6 +282,9 @@ func (n *Node) handleTransfers(from uint32, batch *wire.PeerBatch) {
 	for _, reply := range batch.CheckpointReplies {
 		index := slices.IndexFunc(n.outgoing, func(t *outgoingTransfer) bool { return t.id == reply.Transfer && !t.isEnded })
 		if index < 0 {
+			if reply.Refused {
+				n.handleCancellation(from, reply.Transfer)
+			}
 			continue
 		}
 		t := n.outgoing[index]

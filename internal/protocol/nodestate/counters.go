@@ -9,6 +9,7 @@ type Counters struct {
 	LinkResets     uint64 `name:"link_resets"`
 	RelayedBatches uint64 `name:"relayed_batches"`
 	Suspicions     uint64 `name:"suspicions"`
+	EndedSilences  uint64 `name:"ended_silences"`
 
 	// Each of BatchesSent is charged to one cause.
 	ReplicationBatches uint64 `name:"batches_for_replication"`
@@ -22,6 +23,15 @@ type Counters struct {
 	OtherBatches       uint64 `name:"batches_for_other_work"`
 
 	ParallelFlushes uint64 `name:"parallel_flushes"`
+
+	// Each of Elections is charged to the way in which its winner lost the previous leader.
+	ElectionsAfterSilence     uint64 `name:"elections_after_silence"`
+	ElectionsAfterLinkFailure uint64 `name:"elections_after_link_failure"`
+	ElectionsAfterHandover    uint64 `name:"elections_after_handover"`
+	ElectionsAfterResignation uint64 `name:"elections_after_resignation"`
+	ElectionsAfterOtherCause  uint64 `name:"elections_after_other_cause"`
+	// UrgentTransfers is the part of LeadershipTransfers that does not return a shard to a preferred server.
+	UrgentTransfers uint64 `name:"urgent_handovers"`
 
 	Campaigns            uint64 `name:"campaigns"`
 	Elections            uint64 `name:"elections"`
@@ -70,6 +80,18 @@ type Counters struct {
 	RecordsForgotten uint64 `name:"records_forgotten"`
 	RecordsRetained  uint64 `name:"records_retained"`
 	RecordsExpired   uint64 `name:"records_expired"`
+
+	LockTurns                   uint64 `name:"lock_turns"`
+	LockTurnMembers             uint64 `name:"lock_turn_members"`
+	LockTurnCommits             uint64 `name:"lock_turn_commits"`
+	LockTurnAborts              uint64 `name:"lock_turn_aborts"`
+	LockTurnReads               uint64 `name:"lock_turn_reads"`
+	LockTurnMoveMicroseconds    uint64 `name:"lock_turn_move_microseconds"`
+	LockTurnShardMicroseconds   uint64 `name:"lock_turn_shard_microseconds"`
+	LockTurnCopyMicroseconds    uint64 `name:"lock_turn_copy_microseconds"`
+	LockTurnClientMicroseconds  uint64 `name:"lock_turn_client_microseconds"`
+	LockTurnReadMicroseconds    uint64 `name:"lock_turn_read_microseconds"`
+	LockTurnHandoffMicroseconds uint64 `name:"lock_turn_handoff_microseconds"`
 
 	CommitsCoordinated     uint64 `name:"commits_coordinated"`
 	AbortsCoordinated      uint64 `name:"aborts_coordinated"`
@@ -127,6 +149,14 @@ type Counters struct {
 	WatchFrames      uint64 `name:"watch_frames"`
 	WatchReloads     uint64 `name:"watch_reloads"`
 	Invalidations    uint64 `name:"invalidations"`
+
+	// These are parts of OverloadRefusals.
+	LockQueueRefusals    uint64 `name:"overload_refusals_by_lock_queue"`
+	QueueDelayRefusals   uint64 `name:"overload_refusals_by_queue_delay"`
+	RequestLimitRefusals uint64 `name:"overload_refusals_by_request_limit"`
+	CallQueueRefusals    uint64 `name:"overload_refusals_by_call_queue"`
+	BackgroundRefusals   uint64 `name:"overload_refusals_by_background_delay"`
+	ShardBacklogRefusals uint64 `name:"overload_refusals_by_shard_backlog"`
 }
 
 // BatchCausePrefix starts the names of the counters that divide batches_sent by cause.

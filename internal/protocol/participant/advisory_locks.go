@@ -93,14 +93,14 @@ func (al *advisoryLocker) evaluateLock(r *request) {
 		if r.lock == nil && !al.enqueueLock(r) || !al.acquireLock(r) {
 			return
 		}
-		if blocker := findUnreadableWriter(r.lockOwner.Entries, reads); blocker != nil {
+		if blocker := findUnreadableWriter(r.lockOwner.Entries, message); blocker != nil {
 			al.requests.waitFor(r, blocker)
 			return
 		}
 		if !al.loadChangedBodies(r, reads) {
 			return
 		}
-		response.Items = al.listChangedBodies(r.lockOwner.Entries, reads)
+		response.Items = al.listChangedBodies(r.lockOwner.Entries, message)
 	}
 	al.executor.sendResponse(r.from, r.message, response)
 	al.requests.finish(r)
@@ -129,6 +129,7 @@ func (al *advisoryLocker) enqueueLock(r *request) bool {
 		return true
 	}
 	al.executor.Process.Counters.OverloadRefusals++
+	al.executor.Process.Counters.LockQueueRefusals++
 	al.requests.refuse(r, wire.NewLockQueueFailure(message.Keys[0], aheadCount, true))
 	return false
 }
@@ -144,11 +145,12 @@ func collectCounters(part *wire.Part) (counters *readset.Set) {
 	return counters
 }
 
-// findUnreadableWriter returns a Prepare that changes one of the bodies of reads, and whose result is not known yet, or
+// findUnreadableWriter returns a Prepare that changes one of the bodies that lock reads, and whose result is not known yet, or
 // that waits to write any of objects. Blind writes would otherwise queue as Prepares, where they form no batches.
-func findUnreadableWriter(objects []*object, reads []*wire.Read) *lockOwner {
+func findUnreadableWriter(objects []*object, lock *wire.ShardLock) *lockOwner {
+	reads := lock.Part.GetReads()
 	for i, o := range objects {
-		if i < len(reads) && reads[i].Counter != "" {
+		if i < len(reads) && reads[i].Counter != "" || isOmittedFromLock(lock, o) {
 			continue
 		}
 		if queued := o.FindQueuedWriter(""); queued != nil {
@@ -159,6 +161,10 @@ func findUnreadableWriter(objects []*object, reads []*wire.Read) *lockOwner {
 		}
 	}
 	return nil
+}
+
+func isOmittedFromLock(lock *wire.ShardLock, o *object) bool {
+	return lock.OmitsMoving && isMoving(o) && (len(lock.Keys) == 0 || o.Key != lock.Keys[0])
 }
 
 func (t *objectTable) hasNewerBody(o *object, read *wire.Read) bool {
@@ -177,11 +183,15 @@ func (al *advisoryLocker) loadChangedBodies(r *request, reads []*wire.Read) bool
 	return r.loadCount == 0
 }
 
-// listChangedBodies returns the newest copies of the bodies of reads that have other versions.
-func (al *advisoryLocker) listChangedBodies(objects []*object, reads []*wire.Read) (items []*wire.Item) {
+// listChangedBodies returns the newest copies of the bodies that lock has read with other versions.
+func (al *advisoryLocker) listChangedBodies(objects []*object, lock *wire.ShardLock) (items []*wire.Item) {
 	responseBytes := 0
-	for i, read := range reads {
+	for i, read := range lock.Part.GetReads() {
 		o := objects[i]
+		if isOmittedFromLock(lock, o) {
+			items = append(items, &wire.Item{Key: o.Key})
+			continue
+		}
 		if !al.objects.hasNewerBody(o, read) {
 			continue
 		}
@@ -259,6 +269,10 @@ func (al *advisoryLocker) admitWriter(r *request) bool {
 			Code: wire.Code_CODE_LOCKED, Message: "another transaction holds an advisory lock", StaleKeys: lockedKeys,
 			NeedsLock: true,
 		})
+	}
+	if status == advisory.Waiting && writer.HasOtherShards && wire.IsQueuePriority(writer.Priority) {
+		batch := al.executor.Links.Send(r.from) // the lock's owner may be waiting for the vote of another shard
+		batch.ContendedRuns = append(batch.ContendedRuns, r.prepare.Run)
 	}
 	return status == advisory.Granted
 }

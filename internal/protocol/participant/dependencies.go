@@ -73,7 +73,7 @@ func (d *decider) releaseDependents(v *vote, clock []byte, commitTime committime
 		if dependent.isDecideLogged {
 			continue
 		}
-		dependent.Time = max(dependent.Time, committime.IncrementDepth(commitTime)) // H2
+		dependent.Time = max(dependent.Time, committime.IncrementDepth(commitTime)) // a vote follows its dependency in the commit order (H2)
 		d.executor.merger.Inherit(dependent.inheritedClock, d.executor.watermarks)
 		d.executor.merger.Inherit(clock, d.executor.watermarks)
 		dependent.inheritedClock = d.executor.merger.Finish()

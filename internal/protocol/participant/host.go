@@ -1,10 +1,3 @@
-// Package participant is the resource manager of Paxos Commit: it validates, locks, votes, applies
-// decisions and remembers outcomes (rules S2-S8 and S10). It is a deterministic state machine on
-// top of a paxos.Replica.
-//
-// Every replica has a Shard, which is a function of the chosen log. The leader also has a leader,
-// which reflects the end of its log and holds everything that a failover may lose: queued requests,
-// advisory locks and decisions that are applied but not yet chosen.
 package participant
 
 import (

@@ -2,11 +2,11 @@ package participant
 
 import (
 	"bytes"
-	"slices"
 	"strings"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/index"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/indexing"
 	"github.com/dalmoor-freight/qgraph/internal/storage"
 )
 
@@ -127,7 +127,7 @@ func (ic *indexChecker) resolveEntryWrite(write *wire.Write, o *object) *wire.Fa
 	stored := getReplacedBody(o)
 	existingKey, key := index.DecodeEntryContent(stored.Content), index.DecodeEntryContent(write.Content)
 	switch {
-	case !stored.Exists || existingKey == key || slices.Contains(write.Indexing.GetReleasingKeys(), existingKey):
+	case !stored.Exists || indexing.MayReplaceEntry(write, existingKey):
 	case write.Delete:
 		write.Delete, write.Content = false, bytes.Clone(stored.Content)
 	default:

@@ -110,6 +110,7 @@ func (p *preparer) checkBacklog(r *request) bool {
 	}
 	if process := p.executor.Process; process.Now-r.arrivedAt >= maxBacklogSyncs*process.RecentSyncLatency {
 		process.Counters.OverloadRefusals++
+		process.Counters.ShardBacklogRefusals++
 		p.requests.refuse(r, wire.NewFailure(wire.Code_CODE_OVERLOADED, "the log or storage of shard %d is behind", p.number))
 	}
 	return false

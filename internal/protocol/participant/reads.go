@@ -69,7 +69,7 @@ func (ir *itemReader) evaluateRead(r *request) {
 		if counter == "" && read.IsForUpdate && hasPreparedWrite(o) && (read.Transaction != 0 || ir.objects.isHot(o.Key)) {
 			continue // the run has an advisory lock, or will request one
 		}
-		if blocker := o.FindUndecidedWrite(counter, barrier); blocker != nil {
+		if blocker := o.FindUndecidedWrite(counter, barrier); blocker != nil && !isOmitted(read, o) {
 			ir.requests.waitFor(r, blocker)
 			return
 		}
@@ -86,6 +86,16 @@ func (ir *itemReader) evaluateRead(r *request) {
 	}
 }
 
+func isOmitted(read *wire.ReadRequest, o *object) bool {
+	return read.Mode == wire.ReadMode_READ_MODE_OMIT_MOVING && isMoving(o)
+}
+
+// isMoving reports whether the last undecided write of o changes its shard or its group.
+func isMoving(o *object) bool {
+	last, _ := o.FindLastWrite()
+	return last != nil && last.Write.Relocation != nil
+}
+
 // getSubscriber returns the server that needs the invalidations of read's items, or 0.
 func getSubscriber(read *wire.ReadRequest, from uint32) uint32 {
 	if read.SkipsCache {
@@ -100,6 +110,9 @@ func (ir *itemReader) sendItems(r *request) {
 	built, responseBytes := &ir.executor.builtItems, 0
 	for i, o := range r.lockOwner.Entries[:r.loadedCount] {
 		counter := getCounterName(r.message.Read, i)
+		if isOmitted(r.message.Read, o) {
+			continue
+		}
 		if ir.objects.isElsewhere(o) {
 			redirects = ir.objects.appendRedirect(redirects, o, &wire.Read{Key: o.Key, Counter: counter})
 			continue

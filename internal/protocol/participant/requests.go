@@ -84,6 +84,7 @@ func (q *requestQueue) startRequest(r *request) {
 	r.isReferenced = true
 	if q.waitingCount >= maxWaitingRequests && r.decisionRequest == nil {
 		q.executor.Process.Counters.OverloadRefusals++
+		q.executor.Process.Counters.ShardBacklogRefusals++
 		q.refuse(r, wire.NewFailure(wire.Code_CODE_OVERLOADED, "shard %d has %d waiting requests", q.number, q.waitingCount))
 		return
 	}

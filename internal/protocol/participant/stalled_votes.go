@@ -22,7 +22,8 @@ func (d *decider) tickVotes() {
 		if now >= v.recoverAt && !v.isRecovering {
 			v.isRecovering = d.host.Recover(recoveringVote{d, v})
 		}
-		if v.lockOwner.Data.isContended && !v.isReported && now-v.votedAt > timeouts.Tick {
+		// The revocation of a dependent vote would not end the wait for its dependency.
+		if v.lockOwner.Data.isContended && !v.isReported && v.undecidedDependencyCount == 0 && now-v.votedAt > timeouts.Tick {
 			v.isReported = true
 			batch := d.executor.Links.Send(v.Coordinator)
 			batch.ContendedRuns = append(batch.ContendedRuns, v.Run)

@@ -32,7 +32,7 @@ func (r *Replica) FollowLeader(server uint32, ballot Ballot) bool {
 	}
 	r.raisePromise(ballot, server)
 	if r.leader != server {
-		r.proposer, r.leader, r.failedCampaignCount = nil, server, 0
+		r.proposer, r.leader, r.failedCampaignCount, r.electionCause = nil, server, 0, causeOther
 		r.recordLogIncarnation()
 		if !r.executor.Links.IsReplicationPeer(server) {
 			r.executor.havePeersChanged = true

@@ -369,6 +369,9 @@ func (r *Replica) handleResignation(from uint32, message *wire.Election) {
 	if r.isLeader() || DecodeBallot(message.Ballot) != r.promise || r.leader != from && r.leader != 0 {
 		return
 	}
+	if r.electionCause = causeResignation; message.Successor != 0 {
+		r.electionCause = causeHandover
+	}
 	switch {
 	case message.Successor == r.executor.Process.Server && r.hasData() && !r.isInstalling:
 		r.startCampaign(r.promise.Round)

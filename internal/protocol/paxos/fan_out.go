@@ -141,6 +141,20 @@ func (r *Replica) excludeDeferredEntries(lastDropped uint64) uint64 {
 	return lastDropped
 }
 
+// excludeRecentEntries lowers lastDropped below the entries that a failed leader may have deferred: up to maxAcceptBytes of
+// those that have arrived in the last one or two sweeps, which is longer than any deferral. They do not age while the
+// leader is late. Its successor would otherwise have no quorum until a follower had copied the whole shard.
+func (r *Replica) excludeRecentEntries(lastDropped uint64) uint64 {
+	oldIndex := r.log.baseIndex
+	if r.isLeader() || r.leader != 0 && r.executor.Links.IsResponsive(r.leader) {
+		oldIndex = max(oldIndex, r.log.detachedIndex)
+	}
+	for lastDropped > oldIndex && r.log.countBytes(lastDropped-1, r.appliedIndex) <= maxAcceptBytes {
+		lastDropped--
+	}
+	return lastDropped
+}
+
 // excludeUnacknowledgedEntries lowers lastDropped below the entries that a live follower has not acknowledged, and
 // subtracts their size from spareBytes. A follower whose disk is behind discards entries, and needs them again.
 func (r *Replica) excludeUnacknowledgedEntries(lastDropped uint64, spareBytes *int) uint64 {

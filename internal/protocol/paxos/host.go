@@ -1,9 +1,3 @@
-// Package paxos replicates one log per shard with Multi-Paxos: acceptor, election, leader and
-// membership (rules S1 and S11-S13). It is a deterministic state machine: messages and ticks in,
-// messages and write-ahead log records out.
-//
-// A Host has all replicas of one server. They share one write-ahead log and the links to other
-// servers, and an idle replica costs no message and no timer.
 package paxos
 
 import (
@@ -276,7 +270,7 @@ func (h *Host) TrimLogs() {
 		}
 		if !r.isLogNeededByTransfer() || r.log.countBytes(0, r.appliedIndex) > max(h.limits.LogBytes, maxInflightBytes) {
 			keptCount := uint64(keptFraction * float64(r.appliedIndex-r.log.baseIndex))
-			lastDropped := r.excludeDeferredEntries(r.appliedIndex - keptCount)
+			lastDropped := r.excludeRecentEntries(r.excludeDeferredEntries(r.appliedIndex - keptCount))
 			r.log.dropPrefix(r.excludeUnacknowledgedEntries(lastDropped, &spareBytes))
 		}
 	}

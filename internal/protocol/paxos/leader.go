@@ -103,7 +103,8 @@ func (r *Replica) deferFlush() {
 // becomeLeader appends the empty entry that, once chosen, makes all earlier entries chosen (S1).
 func (r *Replica) becomeLeader() {
 	p, state := r.proposer, r.executor.Process
-	state.Counters.Elections++
+	countElection(&state.Counters, r.electionCause)
+	r.electionCause = causeOther
 	r.applyBacklog()
 	r.replicatedIndex = 0
 	r.leader, r.failedCampaignCount = state.Server, 0
@@ -266,6 +267,7 @@ func (r *Replica) checkQuorum() (isLeading bool) {
 		p.quorumLostAt = now
 	case now-p.quorumLostAt > r.getTimeout(replyTimeout):
 		r.stepDown(0)
+		r.electionCause = causeResignation
 		return false
 	}
 	return true

@@ -35,7 +35,9 @@ func (r *Replica) considerLeadershipTransfer() (hasBetterLeader bool) {
 		isDue := isUrgent || isStable && r.executor.leadershipTransferBudget > 0 && r.estimatePromiseLatency(server) < timeouts.Stall
 		if r.isCaughtUp(m) && isDue {
 			r.executor.leadershipTransferBudget--
-			r.executor.Process.Counters.LeadershipTransfers++
+			if r.executor.Process.Counters.LeadershipTransfers++; isUrgent {
+				r.executor.Process.Counters.UrgentTransfers++
+			}
 			p.phase, p.successor = phaseTransferringLeadership, server
 			p.leadershipTransferDeadline = r.executor.Process.Now + r.getTimeout(replyTimeout)
 			r.Expedite()

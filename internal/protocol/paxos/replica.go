@@ -40,6 +40,7 @@ type Replica struct {
 	campaignAt          time.Duration
 	promisedAt          time.Duration // when the promise for a running phase 1 was synced, or 0
 	failedCampaignCount int
+	electionCause       electionCause
 	isYieldingPriority  bool // campaignAt only lets the preferred servers go first
 
 	transferCount                                                int
@@ -111,9 +112,13 @@ func (r *Replica) handleLinkChange(server uint32, isReset bool) {
 	case r.isLeader():
 		r.handleMemberChange(server, isReset)
 	case server == r.leader && !links.IsAlive(server):
+		if r.electionCause = causeLinkFailure; links.IsSilent(server) {
+			r.electionCause = causeSilence
+		}
 		r.loseLeader(0)
 		r.answerEarlyPreVote()
 	case server == r.leader && isReset:
+		r.electionCause = causeLinkFailure
 		r.loseLeader(r.getTimeout(replyTimeout)) // the leader probes this replica again, if it still leads
 	case r.leader == 0 && r.isYieldingPriority && !links.IsAlive(server):
 		r.raiseElectionPriority()

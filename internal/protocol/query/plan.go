@@ -1,5 +1,3 @@
-// Package query evaluates ranges of indexes and of keys. A range has one contiguous part on each of some shards.
-// An Evaluator scans those partitions, merges their entries, and keeps its result up to date with reported changes.
 package query
 
 import (

@@ -176,7 +176,8 @@ func (p *Plan) routePart(named *wire.Part, targets map[string]uint32) {
 		}
 		shard := routeKey(write.Key)
 		p.addWrite(shard, write)
-		if directory := p.getDirectory(write.Key); write.Delete && shard != directory { // P1
+		// The same attempt deletes the forwarding record, which must not outlast the body (P1).
+		if directory := p.getDirectory(write.Key); write.Delete && shard != directory {
 			p.addWrite(directory, &wire.Write{Key: write.Key, Delete: true, Relocation: &wire.Relocation{}})
 		}
 	}

@@ -20,6 +20,10 @@ const (
 
 	// minDemand is the number of transactions per server that is never the cause of congestion.
 	minDemand = 32
+	// A server that gets the fraction f of a client's requests lowers its limit by at most maxReductionFactor * f of its
+	// running transactions. A client obeys the lowest limit, and one slow server of a hundred must not stop the others' work.
+	// If many are saturated, their reductions add up.
+	maxReductionFactor = 8
 	// minBackgroundLimit is the same for the cost of the background requests in progress.
 	minBackgroundLimit = 100 * time.Millisecond
 )
@@ -41,6 +45,9 @@ type limiter struct {
 	// there is no foreground work, whose latency would limit their rate.
 	backgroundCost, backgroundLimit time.Duration
 
+	// The time with congestion, by its cause.
+	timeCongestedByDelay, timeCongestedByLatency, timeCongestedByConflicts time.Duration
+
 	inputCount int // since the last iteration
 	window     limiterWindow
 }
@@ -61,6 +68,14 @@ func newLimiter() limiter {
 // IsBusy reports whether the server is saturated, or its event loop has half of the delay at which it would be.
 func (s *Scheduler) IsBusy() bool {
 	return s.limiter.isSaturated || s.limiter.queueingDelay > targetQueueingDelay/2
+}
+
+func (l *limiter) addStatus(status *wire.NodeStatus) {
+	status.Counters["congested_by_delay_microseconds"] = uint64(l.timeCongestedByDelay.Microseconds())
+	status.Counters["congested_by_latency_microseconds"] = uint64(l.timeCongestedByLatency.Microseconds())
+	status.Counters["congested_by_conflicts_microseconds"] = uint64(l.timeCongestedByConflicts.Microseconds())
+	status.Gauges["queueing_delay_microseconds"] = uint64(l.queueingDelay.Microseconds())
+	status.Gauges["transactions_granted_per_client"] = uint64(l.share)
 }
 
 // CountInput reports that a batch has arrived.
@@ -100,6 +115,9 @@ func (l *limiter) recordDemand(d *clientDemand, request *wire.Request, pendingCo
 			d.sentCount, d.receivedCount = d.sentCount/2, d.receivedCount/2
 		}
 	}
+	if request.RunningCount == 0 && d.runningCount > 0 { // it waits for a lock or a watch, which no limit shortens
+		return
+	}
 	demand := float64(pendingCount)
 	if d.runningCount = min(request.RunningCount, math.MaxUint16); d.runningCount > 0 {
 		step := (request.Sequence - d.highestSequence) % workcost.SequenceModulus
@@ -116,7 +134,8 @@ func (l *limiter) recordDemand(d *clientDemand, request *wire.Request, pendingCo
 }
 
 func (l *limiter) computeLimit(d *clientDemand) uint32 {
-	limit := uint32(min(max(l.share/d.getFraction()+0.5, workcost.MinLimit), math.MaxUint16))
+	lowestLimit := max(float64(d.runningCount)*(1-maxReductionFactor*d.getFraction()), workcost.MinLimit)
+	limit := uint32(min(max(l.share/d.getFraction()+0.5, lowestLimit), math.MaxUint16))
 	if !l.isSaturated { // its running transactions may all be waiting for something else
 		limit = max(limit, d.runningCount+workcost.MinLimit, workcost.InitialLimit)
 	}
@@ -135,11 +154,22 @@ func (l *limiter) adjust(now, gateWait, syncLatency time.Duration) {
 	l.queueingDelay, l.lastWindowDelay = min(windowDelay, l.lastWindowDelay), windowDelay
 
 	delay := l.queueingDelay + gateWait/3
-	byDelay := max(divide(delay, targetQueueingDelay), divide(latency, timeouts.Stall+4*syncLatency))
+	byLatency := divide(latency, timeouts.Stall+4*syncLatency)
+	byDelay := max(divide(delay, targetQueueingDelay), byLatency)
 	utilization := min(divide(delay, busyQueueingDelay), 1)
 	byConflicts := float64(w.conflictCount) / float64(w.commits.count+minDemand/4) * utilization * utilization / busyConflictFraction
 	// Among few transactions, conflicts are a property of the workload.
-	l.adjustShare(now, w, max(byDelay, min(byConflicts, w.demand/(2*minDemand))))
+	congestion := min(max(byDelay, min(byConflicts, w.demand/(2*minDemand))), w.demand/minDemand)
+	switch {
+	case congestion <= 1:
+	case byLatency > 1:
+		l.timeCongestedByLatency += now - w.startedAt
+	case byDelay > 1:
+		l.timeCongestedByDelay += now - w.startedAt
+	default:
+		l.timeCongestedByConflicts += now - w.startedAt
+	}
+	l.adjustShare(now, w, congestion)
 	corrected := float64(min(l.backgroundLimit, w.topBackgroundCost)) * min(computeCorrection(byDelay/2), 1.25)
 	l.backgroundLimit = max(time.Duration(corrected), minBackgroundLimit)
 }
@@ -148,7 +178,6 @@ func (l *limiter) adjust(now, gateWait, syncLatency time.Duration) {
 func computeCorrection(congestion float64) float64 { return min(max(1/math.Cbrt(congestion), 0.5), 2) }
 
 func (l *limiter) adjustShare(now time.Duration, w limiterWindow, congestion float64) {
-	congestion = min(congestion, w.demand/minDemand)
 	if congestion > 1 {
 		l.saturatedUntil = now + timeouts.Settling
 	}

@@ -12,6 +12,9 @@ type peerReport struct {
 	slowdown    float64 // 0: no foreground work
 	needsRepair bool
 	expiresAt   time.Duration
+	// oversizedBytes and turnRequestedAt are explained in commit_memory.go.
+	oversizedBytes  int
+	turnRequestedAt uint64
 }
 
 // peerTable has the last report of each server, by ID.
@@ -21,6 +24,13 @@ type peerTable []peerReport
 func (s *Scheduler) WriteSignals(batch *wire.PeerBatch) {
 	batch.SlowdownPercent = uint32(100 * s.rate.slowdown)
 	batch.NeedsRepair = s.repair.isNeeded
+	batch.OversizedCommitBytes, batch.TurnRequestedAt = 0, 0
+	if s.memory.runningBytes > s.getShareBytes() {
+		batch.OversizedCommitBytes = uint32(s.memory.runningBytes)
+	}
+	if s.memory.isRequestingTurn {
+		batch.TurnRequestedAt = s.memory.turnRequestedAt
+	}
 }
 
 // ReadSignals takes the signals of a batch from server.
@@ -29,7 +39,9 @@ func (s *Scheduler) ReadSignals(server uint32, batch *wire.PeerBatch) {
 	if missingCount := int(server) + 1 - len(s.peers); missingCount > 0 {
 		s.peers = append(s.peers, make(peerTable, missingCount)...)
 	}
-	s.peers[server] = peerReport{float64(batch.SlowdownPercent) / 100, batch.NeedsRepair, s.now + quietPeriod/2}
+	s.peers[server] = peerReport{
+		float64(batch.SlowdownPercent) / 100, batch.NeedsRepair, s.now + quietPeriod/2, int(batch.OversizedCommitBytes), batch.TurnRequestedAt,
+	}
 }
 
 // computeClusterSlowdown returns the root mean square, so that a job that slows down a few servers a lot is noticed.

@@ -1,14 +1,3 @@
-// Package scheduler shares a server's CPU, disk and links. It is a deterministic state machine.
-//
-// Foreground work is the clients' small requests. When servers are saturated, each client is granted fewer
-// concurrent transactions (limiter.go). A request waits in the server only if that is not enough (gate.go).
-//
-// Background work is everything else: large requests, marked ones, and the server's own jobs. It waits in one fair
-// queue, and runs at the highest rate that does not slow the foreground down (rate.go). A request for many shards
-// is sent gradually (fan_out.go), so that leaders and followers see no burst. Bulk writes yield to a server that
-// is catching up (repair.go).
-//
-// journal/scheduler.md explains the constants.
 package scheduler
 
 import (
@@ -32,6 +21,8 @@ type Task struct {
 	EndsTransaction bool
 	// DelaysRepair marks a commit on a shard with a replica on a server that needs repair.
 	DelaysRepair bool
+	// CommitBytes is the size of a commit, for which Start calls AddCommitBytes. It is 0 for other work.
+	CommitBytes int
 	// Drop is called instead of Start once Deadline has passed. A Deadline of 0 never passes.
 	Deadline time.Duration
 	Drop     func()
@@ -52,8 +43,11 @@ type Scheduler struct {
 	Repair, Placement, Inspection Flow
 	// LargeCost is the package's constant, unless a test has lowered it.
 	LargeCost time.Duration
+	// CommitBytes bounds the large commits in progress of which one server is a replica (commit_memory.go).
+	CommitBytes int
 
 	now         time.Duration
+	clusterTime uint64
 	waiting     flowHeap // the flows that have tasks
 	virtualTime time.Duration
 	spentBudget time.Duration // compare rateController.budget
@@ -65,6 +59,7 @@ type Scheduler struct {
 	gate    gate
 	peers   peerTable
 	repair  repairState
+	memory  commitMemory
 	usage   usageTable
 }
 
@@ -79,7 +74,7 @@ func New() *Scheduler {
 // Submit starts task, now or later.
 func (f *Flow) Submit(task Task) {
 	s := f.scheduler
-	if len(s.waiting) == 0 && s.canStartTask() && !s.isPaced(task) {
+	if len(s.waiting) == 0 && s.canStartTask() && !s.isPaced(task) && f.reserveMemory(task) {
 		f.startTask(task)
 		return
 	}
@@ -146,7 +141,7 @@ func (s *Scheduler) canStartTask() bool {
 // Run starts the work that is due. It is called once per flush, before the flush's requests.
 func (s *Scheduler) Run(now time.Duration, clusterTime uint64) {
 	elapsed := now - s.now
-	s.now = now
+	s.now, s.clusterTime = now, clusterTime
 	s.limiter.recordIteration(elapsed)
 	s.rate.advance(elapsed, clusterTime)
 	s.gate.beginFlush(elapsed)
@@ -159,10 +154,14 @@ func (s *Scheduler) Run(now time.Duration, clusterTime uint64) {
 
 func (s *Scheduler) startWaitingTasks() {
 	var paced []waitingFlow
+	s.cancelUnusedReservation()
+	if s.memory.isRequestingTurn = false; len(s.waiting) == 0 {
+		s.memory.turnRequestedAt = 0
+	}
 	for len(s.waiting) > 0 && s.canStartTask() {
 		next := heap.Pop(&s.waiting).(waitingFlow)
 		f, task := next.flow, next.flow.tasks[0]
-		if s.isPaced(task) {
+		if s.isPaced(task) || !f.reserveMemory(task) {
 			paced = append(paced, next)
 			continue
 		}
@@ -239,10 +238,10 @@ func (s *Scheduler) AddStatus(status *wire.NodeStatus) {
 	}
 	status.Counters["background_cost_microseconds"] = uint64(s.totalCost.Microseconds())
 	status.Gauges["background_tasks_waiting"] = uint64(taskCount)
+	status.Gauges["large_commit_bytes"] = uint64(s.memory.runningBytes)
 	status.Gauges["background_limit_millicores"] = uint64(1000 * s.rate.cores)
 	status.Gauges["foreground_slowdown_percent"] = uint64(100 * s.rate.slowdown)
-	status.Gauges["queueing_delay_microseconds"] = uint64(s.limiter.queueingDelay.Microseconds())
-	status.Gauges["transactions_granted_per_client"] = uint64(s.limiter.share)
+	s.limiter.addStatus(status)
 	status.PrincipalLoads = s.usage.listLoads(s.now)
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/base/workcost"
 )
 
 const step = time.Millisecond
@@ -158,6 +159,44 @@ func TestLimitFallsOnlyWithLastingQueueingOrConflictsAmongManyTransactions(t *te
 		if isSaturated != test.isExpected {
 			t.Errorf("%s: the limit fell below the demand: %t, expected %t", name, isSaturated, test.isExpected)
 		}
+	}
+}
+
+// saturateServer returns the response to a client with 1,000 running transactions that sends every sequenceStep-th request
+// to a server with long iterations.
+func saturateServer(sequenceStep uint32) (response *wire.Response) {
+	s := New()
+	client, other := s.NewClient("", ""), s.NewClient("", "")
+	for index := range uint32(500) {
+		for range 4 {
+			s.CountInput()
+		}
+		s.Run(time.Duration(index)*30*step, 0)
+		client.RecordRequest(&wire.Request{RunningCount: 1000, Sequence: index * sequenceStep % workcost.SequenceModulus}, 0)
+		other.RecordRequest(&wire.Request{}, 100) // it obeys no limit
+		s.Tick(0)
+	}
+	response = &wire.Response{}
+	client.WriteLimit(response)
+	return response
+}
+
+func TestSaturatedServerLowersALimitByItsFractionOfTheRequests(t *testing.T) {
+	if response := saturateServer(5); !response.IsSaturated || response.TransactionLimit > 10 {
+		t.Errorf("one of 5 servers has sent %v, expected saturation and a limit of at most 10", response)
+	}
+	if response := saturateServer(100); !response.IsSaturated || response.TransactionLimit < 900 || response.TransactionLimit > 950 {
+		t.Errorf("one of 100 servers has sent %v, expected saturation and a limit of 900 to 950", response)
+	}
+}
+
+func TestWaitsForLocksAreNoDemand(t *testing.T) {
+	s := New()
+	client := s.NewClient("", "")
+	client.RecordRequest(&wire.Request{RunningCount: 3, Sequence: 1}, 0)
+	client.RecordRequest(&wire.Request{Operation: &wire.Request_Lock{}}, 500)
+	if demand := s.limiter.window.demand; demand != 3 {
+		t.Errorf("the demand is %v, expected the 3 running transactions", demand)
 	}
 }
 

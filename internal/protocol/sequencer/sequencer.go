@@ -1,14 +1,3 @@
-// Package sequencer orders the transactions that run at the leader of one shard, and merges them into attempts.
-//
-// Transactions run in parallel, each with its own attempt, until two use the same object. That object then gets a
-// queue. One transaction of a queue runs at a time, on an overlay of the earlier ones' writes, and those that run while
-// one batch commits form the next. If other writers get a batch refused, the queue takes one advisory lock for all its
-// transactions, and runs them again under it. So conflicts never take a transaction out of its queue, and cost each
-// batch a bounded number of round trips.
-//
-// Leaders validate every attempt, so only Batch.canAdd and Batch.seal bear on safety (C3). All else decides who runs when.
-//
-// A Sequencer is a deterministic state machine, and is not safe for concurrent use. Each input takes the monotonic time.
 package sequencer
 
 import (

@@ -1,5 +1,5 @@
 // Package view has the policy by which a front end reads a consistent set of items for a read-only transaction:
-// rules V1 to V3 of docs/design.md, which spec/view models. It plans requests to leaders and takes their responses,
+// rules V1 to V3, which spec/view states and models. It plans requests to leaders and takes their responses,
 // and sends nothing itself.
 package view
 

@@ -48,11 +48,11 @@ type stream struct {
 
 // publishedShard has the subscriptions of a shard under one leadership.
 type publishedShard struct {
-	targetTable[*stream]
+	streamTable
 	streams   []*stream
 	questions []*question
 	// counters has the subscribed keys whose adds are pushed too.
-	counters     targetTable[*stream]
+	counters     streamTable
 	resolvedTime uint64
 	isClosing    bool
 }
@@ -157,8 +157,8 @@ func (p *Publisher) unsubscribeShard(number uint32, s *stream) {
 		return
 	}
 	shard.streams = slices.DeleteFunc(shard.streams, func(other *stream) bool { return other == s })
-	shard.removeSubscriber(s)
-	shard.counters.removeSubscriber(s)
+	shard.removeStream(s)
+	shard.counters.removeStream(s)
 	shard.dropQuestions()
 }
 
@@ -204,11 +204,11 @@ func (p *Publisher) EndSubscriptionsIf(number uint32, isVoid func(prefix string)
 }
 
 // getTable returns the subscriptions to adds or to writes.
-func (shard *publishedShard) getTable(isAdd bool) *targetTable[*stream] {
+func (shard *publishedShard) getTable(isAdd bool) *streamTable {
 	if isAdd {
 		return &shard.counters
 	}
-	return &shard.targetTable
+	return &shard.streamTable
 }
 
 // PublishChange reports a committed write or add on the shard with number.

@@ -1,17 +1,3 @@
-// Package watch streams serializable snapshots of watched keys from shard leaders to clients. It is
-// a deterministic state machine, like the other protocol packages.
-//
-// A frame is a cut: all commits below one microsecond of commit time (H1 to H5).
-//
-// A leader's Publisher pushes each committed write to the session servers that subscribe to its key,
-// with a resolved time below which no further write can follow. A session server's Hub sends a watcher
-// the changes below the lowest resolved time of its shards.
-//
-// A client loads its keys with ordinary reads: all at the start, and after a gap those that have changed (resumption.go).
-// A frame is marked consistent only above the commit times of all that those reads can have seen (H8).
-//
-// A live query's objects depend on the data, so the Hub itself keeps copies of them, and evaluates the query
-// at each cut (live_query.go).
 package watch
 
 import (
@@ -82,12 +68,6 @@ func (x *targetTable[S]) takeKey(key string) []S {
 	subscribers := x.subscribers[target{text: key}]
 	delete(x.subscribers, target{text: key})
 	return subscribers
-}
-
-func (x *targetTable[S]) removeSubscriber(subscriber S) {
-	for t := range x.subscribers { // the order has no effect
-		x.remove(t, subscriber)
-	}
 }
 
 func (x *targetTable[S]) countPrefix(length, delta int) {

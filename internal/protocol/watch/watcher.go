@@ -173,7 +173,7 @@ func (h *Hub) findFrontier(w *watcher) (frontier uint64, limitingShard uint32, i
 	for i := range w.parts {
 		p := &w.parts[i]
 		movingCount, earliestDeparture := h.inspectMoves(p)
-		if earliestDeparture < frontier { // P5
+		if earliestDeparture < frontier { // no change past a move is sent until its target has answered (P5)
 			frontier, limitingShard = earliestDeparture, p.shard
 		}
 		if movingCount == len(p.targets) {

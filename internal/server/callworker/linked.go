@@ -14,6 +14,7 @@ type Linked func(tx *txn.Tx, argument []byte) ([]byte, error)
 
 // Run implements Function.
 func (function Linked) Run(ctx context.Context, tx *txn.Tx, _ string, argument []byte) (result []byte, err error) {
+	_ = ctx.Done() // function may block; see Config.StartTask
 	txn.RecordVersionUse(tx)
 	defer time.AfterFunc(txn.MaxSequencedRunTime, func() { txn.YieldSequence(tx) }).Stop()
 	defer func() {

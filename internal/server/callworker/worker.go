@@ -45,7 +45,7 @@ type Config struct {
 	ShardCount int
 	// AcquireFunction returns the current version of the function that request names.
 	AcquireFunction func(ctx context.Context, request *wire.CallRequest) (Function, error)
-	// StartTask runs task concurrently. It does not block.
+	// StartTask runs task concurrently. It does not block. A task calls Done of its context before it blocks, and Err while it computes.
 	StartTask func(task func(context.Context))
 	// Submit sends a valid request through the session of Runtime, and takes its memory. It does not block.
 	// done is called once, later, unless the server stops. It borrows the response, and must not block.

@@ -55,11 +55,11 @@ func setAncestors(layout *wire.Layout, clusterIDs []uint64) {
 	layout.AncestorClusterIds = ancestors[:min(len(ancestors), wire.MaxAncestorCount)]
 }
 
-// ConfirmFence records that the former primary has saved the fence with term. That outdates no request.
-func (c *Controller) ConfirmFence(ctx context.Context, term uint64) error {
+// ConfirmFence records that the former primary with clusterID has saved the fence with term. That outdates no request.
+func (c *Controller) ConfirmFence(ctx context.Context, clusterID, term uint64) error {
 	_, err := c.editLayout(ctx, func(layout *wire.Layout) error {
 		if role := layout.ClusterRole; role.GetTerm() == term && role.GetSuccession() != nil {
-			role.Succession.IsFenced = true
+			role.Succession.EndFencing(clusterID)
 		}
 		return nil
 	})

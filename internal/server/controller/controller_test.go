@@ -413,7 +413,7 @@ func TestForgetKeepsTheLastIntactCopy(t *testing.T) {
 
 func TestLayoutKeyIsOnShardZero(t *testing.T) {
 	for _, shardCount := range []uint32{1, 7, 1024, placement.MaxShardCount} {
-		if key := findLayoutKey(shardCount); keyspace.FindShard(key, shardCount) != 0 || !strings.HasPrefix(key, keyspace.SystemPrefix) {
+		if key := keyspace.FindLayoutKey(shardCount); keyspace.FindShard(key, shardCount) != 0 || !strings.HasPrefix(key, keyspace.SystemPrefix) {
 			t.Errorf("with %d shards, the layout key is %q", shardCount, key)
 		}
 	}

@@ -3,7 +3,6 @@ package controller
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/client/session"
@@ -14,15 +13,6 @@ import (
 type ClientStore struct {
 	GetSession func(ctx context.Context) (*session.Session, error)
 	ShardCount uint32
-}
-
-// findLayoutKey returns the key of the layout object: the first of a fixed series that is on shard 0.
-func findLayoutKey(shardCount uint32) string {
-	for tag := 0; ; tag++ {
-		if key := fmt.Sprintf("%slayout/{%d}", keyspace.SystemPrefix, tag); keyspace.FindShard(key, shardCount) == systemShard {
-			return key
-		}
-	}
 }
 
 // Update implements Store.
@@ -44,7 +34,7 @@ type EngineStore struct {
 
 // Update implements Store.
 func (s EngineStore) Update(ctx context.Context, edit func(stored []byte) ([]byte, error)) error {
-	key := findLayoutKey(s.ShardCount)
+	key := keyspace.FindLayoutKey(s.ShardCount)
 	return s.Engine.Run(ctx, txn.Options{AllowSystemKeys: true}, func(tx *txn.Tx) error {
 		object, err := tx.Get(key)
 		if err != nil && !errors.Is(err, txn.ErrNotFound) {

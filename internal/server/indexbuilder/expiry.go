@@ -135,10 +135,11 @@ func (s *sweep) formBatches(keys []string) []batch {
 	return groupByShard(items, s.PageSize)
 }
 
-// deleteObjects reads the objects again, because a writer may have renewed one since the scan.
+// deleteObjects reads the objects again, because a writer may have renewed one since the scan. The cluster may have
+// become a standby too.
 func (s *sweep) deleteObjects(ctx context.Context, objects batch) error {
 	deletedCount := 0
-	err := s.runBatchTransaction(ctx, objects, func(tx *txn.Tx) error {
+	err := s.runBatchTransaction(txn.WaiveMaintenance(ctx), objects, func(tx *txn.Tx) error {
 		deletedCount = 0
 		read, err := tx.GetMany(append([]string{index.RegistryKey}, objects.keys...)...)
 		if err != nil {

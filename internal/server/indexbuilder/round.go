@@ -22,6 +22,8 @@ const (
 	maxEntriesPerObject = 8
 	// A transaction writes unique entries without reading them in its first maxBlindRuns runs.
 	maxBlindRuns = 6
+	// overloadRetryDelay precedes each retry of a batch of moved objects that has failed with txn.ErrOverloaded.
+	overloadRetryDelay = 100 * time.Millisecond
 )
 
 // round is the work on one index between two updates of its record.
@@ -106,7 +108,7 @@ func (r *round) backfill(ctx context.Context) error {
 		return nil
 	}
 	batches := groupByShard(slices.Concat(moved...), r.PageSize)
-	if err := r.runTasks(ctx, len(batches), func(ctx context.Context, number int) error { return r.indexBatch(ctx, batches[number]) }); err != nil {
+	if err := r.runTasks(ctx, len(batches), func(ctx context.Context, number int) error { return r.indexMovedBatch(ctx, batches[number]) }); err != nil {
 		if r.record = started; r.recordFailure(err) {
 			return nil
 		}
@@ -116,6 +118,21 @@ func (r *round) backfill(ctx context.Context) error {
 		r.record.ObjectCount += uint64(count)
 	}
 	return err
+}
+
+// indexMovedBatch is indexBatch, retried after txn.ErrOverloaded for up to transactionTimeout. The cursors have passed
+// these objects, so an error discards the whole round, and one refusal per round would stall the build.
+func (r *round) indexMovedBatch(ctx context.Context, objects batch) error {
+	deadline := r.Runtime.GetMonotonicTime() + transactionTimeout
+	for {
+		err := r.indexBatch(ctx, objects)
+		if !errors.Is(err, txn.ErrOverloaded) || r.Runtime.GetMonotonicTime() >= deadline {
+			return err
+		}
+		if err := r.Runtime.Sleep(ctx, overloadRetryDelay, nil); err != nil {
+			return err
+		}
+	}
 }
 
 // recordFailure reports whether err means that the existing objects do not allow the index.

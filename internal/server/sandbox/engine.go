@@ -63,7 +63,7 @@ func (e *Engine) acquireInstance(ctx context.Context, module *Module) (*instance
 		return nil, err
 	}
 	if !e.hasIdleInstance(module) {
-		if err := acquireWeight(ctx, e.creation, 1); err != nil {
+		if err := e.creation.Acquire(ctx, 1); err != nil {
 			e.running.Release(module.instanceBytes)
 			return nil, err
 		}

@@ -16,6 +16,10 @@ func TestMinorityOfWallClocksCannotNarrowAnInterval(t *testing.T) {
 		{[]int64{100, 0, 20}, 10, 101},
 		{[]int64{9000, 0, 100, 0, 101}, 90, 9001},
 		{[]int64{100, 0, 100, 0, 0}, 0, 0},
+		{[]int64{90_000, 90_000, 100, 101, 102}, 92, 103},
+		{[]int64{90_000, 0, 100, 101, 102}, 91, 103},
+		{[]int64{90_000, 90_000, 100, 101, 0}, 0, 0},
+		{[]int64{90_000, 0, 100, 101, 0}, 0, 0},
 	} {
 		var readings []ClockReading
 		for _, wallTimeMs := range test.wallTimesMs {

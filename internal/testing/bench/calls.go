@@ -11,7 +11,7 @@ import (
 
 // deployFunction installs package dispatch, if the run needs it. Of several parts, the first does.
 func (d *driver) deployFunction(ctx context.Context) error {
-	if !d.Call || d.Part.Number != 1 {
+	if !d.Call || d.IsDeployed || d.Part.Number != 1 {
 		return nil
 	}
 	d.printProgress("deploying %s", dispatch.FunctionName)
@@ -30,5 +30,5 @@ func (d *driver) measureCall(ctx context.Context, client *qgraph.Client, input *
 	if len(result) > 0 {
 		d.roster.SetTrucks(input.DepotPair[0], dispatch.DecodeResult(result))
 	}
-	return generator.Outcome{Err: err, Attempts: stats.Attempts}
+	return convertStats(&stats, err)
 }

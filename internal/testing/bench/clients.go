@@ -98,7 +98,11 @@ func measureTransaction(ctx context.Context, run transactionRunner, function fun
 }
 
 func convertStats(stats *qgraph.Stats, err error) generator.Outcome {
-	return generator.Outcome{Err: err, Attempts: stats.Attempts, Reads: stats.CacheHits + stats.CacheMisses, CacheHits: stats.CacheHits, ClockEntries: len(stats.Clock)}
+	timing := &stats.Timing
+	return generator.Outcome{
+		Err: err, Attempts: stats.Attempts, Reads: stats.CacheHits + stats.CacheMisses, CacheHits: stats.CacheHits, ClockEntries: len(stats.Clock),
+		Phases: generator.Phases{0, timing.Function, timing.Queue, timing.Read, timing.Lock, timing.Commit, timing.Retry},
+	}
 }
 
 // pendingAttempts holds the reassignments whose outcome was unknown at their deadline or the run's end.

@@ -39,6 +39,8 @@ type Settings struct {
 	Counters bool `json:"counters"`
 	// Call runs each reassignment as a deployed function.
 	Call bool `json:"call"`
+	// IsDeployed omits the deployment of that function, which an earlier run has made.
+	IsDeployed bool `json:"-"`
 	// JSONValues decodes and encodes each changed value, instead of editing its bytes.
 	JSONValues bool `json:"json_values"`
 	// Rate is the number of arrivals per second. Zero selects a closed loop of Concurrency workers.

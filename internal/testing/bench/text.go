@@ -8,6 +8,7 @@ import (
 	"text/tabwriter"
 
 	"github.com/dalmoor-freight/qgraph/internal/protocol/nodestate"
+	"github.com/dalmoor-freight/qgraph/internal/testing/bench/generator"
 )
 
 // FormatText returns the report for a terminal.
@@ -45,6 +46,7 @@ func (r *Report) formatRun(text *strings.Builder) {
 	}
 	fmt.Fprintf(text, " from %d clients for %.0f s; latencies in ms\n\n", r.Settings.ClientCount, r.GetMainSeries().DurationSeconds)
 	r.formatSeries(text)
+	r.formatPhases(text)
 	r.formatTimeline(text)
 
 	perCommit := r.Run.PerCommit
@@ -99,8 +101,30 @@ func (r *Report) formatSeries(text *strings.Builder) {
 			}
 		}
 	}
-	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', tabwriter.AlignRight)
-	_, _ = table.Write([]byte(rows.String())) // a strings.Builder cannot fail
-	_ = table.Flush()
+	formatTable(text, rows.String())
 	text.WriteString(errorLines.String())
+}
+
+// formatPhases shows where the main series spent its time, by percentile range.
+func (r *Report) formatPhases(text *strings.Builder) {
+	profile := r.GetMainSeries().Phases
+	if len(profile) == 0 {
+		return
+	}
+	var rows strings.Builder
+	fmt.Fprintf(&rows, "\nmean ms\t%s\t\n", strings.Join(generator.PhaseNames[:], "\t"))
+	for _, percentiles := range [][2]float64{{40, 60}, {0, 90}, {90, 99}, {99, 100}} {
+		fmt.Fprintf(&rows, "p%g to p%g\t", percentiles[0], percentiles[1])
+		for _, duration := range profile.ComputeMean(percentiles[0], percentiles[1]) {
+			fmt.Fprintf(&rows, "%.2f\t", duration.Seconds()*1000)
+		}
+		rows.WriteString("\n")
+	}
+	formatTable(text, rows.String())
+}
+
+func formatTable(text *strings.Builder, rows string) {
+	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', tabwriter.AlignRight)
+	_, _ = table.Write([]byte(rows)) // a strings.Builder cannot fail
+	_ = table.Flush()
 }

@@ -53,14 +53,14 @@ func runBenchmark(ctx context.Context, options Options, measure func(*benchmark)
 	if err != nil {
 		return err
 	}
-	if b.Capacity == 0 || b.Settle {
+	if b.Capacity == 0 || b.Settle || b.Call {
 		closedLoop := b.Options.Options
 		closedLoop.Duration = 3 * time.Second
 		report, err := runStep(ctx, bench.StepRun, closedLoop)
 		if err != nil {
 			return err
 		}
-		if b.Settle = false; b.Capacity == 0 {
+		if b.Settle, b.IsDeployed = false, true; b.Capacity == 0 {
 			b.Capacity = math.Max(report.GetMainSeries().PerSecond, 10)
 		}
 	}

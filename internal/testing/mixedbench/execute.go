@@ -1,5 +1,24 @@
 // Package mixedbench is `qgraph bench mixed`, a search for performance cliffs. A seed draws an application, which
 // runs as plain code through the public client, beside reassignments at half of the cluster's capacity.
+//
+// An application has clusters (a root that links to 2 to 500 members of up to 64 KiB), {tag} ranges of up to 20,000
+// items, and a settings object that many transactions read. The seed also chooses 1 to 128 clients, whether links are
+// references or keys inside values, the skew, the locality, 1 to 6 dependent reads, think times, and some of these
+// kinds of transaction:
+//
+//   - transfer, slow-update: Reads a root and a chain of members, and moves an amount between two members.
+//   - lookup: Makes the same reads in a View.
+//   - relink: Moves a member to another cluster.
+//   - view, wide-view, slow-view: Reads one cluster, or up to 20,000 objects, or thinks for up to 1 s.
+//   - large-update: Rewrites up to 5,000 objects.
+//   - create-delete, dequeue: Creates or deletes items, by key or from the first page of a scan.
+//   - scan, first-pages, absent-keys: Reads a whole range, the first pages of up to 16, or up to 10,000 absent keys.
+//   - settings: Writes the settings.
+//
+// Rates are chosen to be feasible: the application gets about a fifth of the capacity, and its writers would occupy the
+// hottest object for half of the time if they ran in sequence. Every kind runs at least once a second. The capacity is
+// measured again after every five seeds, and the highest counts. Views check the sums of what they read, and a final
+// check covers all sums and the number of commits.
 package mixedbench
 
 import (

@@ -106,6 +106,32 @@ func TestCallsOnAHotDepotWithoutDeclaredGroups(t *testing.T) {
 	}
 }
 
+// Every 100 ms a cold depot's truck replaces one of the hot depot's. Its shipments must not move to its old shard.
+func TestCallsOnAHotDepotThatReceivesTrucks(t *testing.T) {
+	t.Parallel()
+	const rate, duration, transferInterval = 8000, 1500 * time.Millisecond, 100 * time.Millisecond
+	c := startDepotClusterWith(t, 2*hotRoundTrip, 12, 200)
+	for index := range totalDepotCount {
+		c.createLinkedDepot(formatDepotKey(index))
+	}
+	depot, trucks := formatDepotKey(0), make([]string, trucksPerDepot)
+	for index := range trucks {
+		trucks[index] = formatTruckKey(depot, index)
+	}
+	for index := range int(duration / transferInterval) {
+		c.runAt(c.now+time.Duration(index)*transferInterval, func() {
+			trucks[index%len(trucks)] = formatTruckKey(formatDepotKey(hotDepotCount+index), 0)
+		})
+	}
+	calls := c.startCalls("calls", rate, duration, func() (string, func(*txn.Tx) error) {
+		order := c.random.Perm(len(trucks))
+		first, second := trucks[order[0]], trucks[order[1]]
+		return depot, func(tx *txn.Tx) error { return moveShipment(tx, depot, first, second) }
+	})
+	c.advance(duration + hotTimeout)
+	c.expectCalls(calls, 60*time.Millisecond, 1.1)
+}
+
 // Each call also reads and writes one of 200 objects of other shards, which updates keep changing. At the highest rate
 // of those, about one in ten changes between a call's read and its batch's vote.
 func TestCallsWithStaleRemoteReadsDoNotCollapse(t *testing.T) {

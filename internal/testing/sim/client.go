@@ -7,6 +7,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/connpool"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/frontend"
 	"github.com/dalmoor-freight/qgraph/internal/testing/mixedload"
 )
 
@@ -29,7 +30,10 @@ type client struct {
 	// pausedUntil suspends the generator's transaction functions between their statements.
 	pausedUntil   time.Duration
 	counterCopies counterCopies
+	hostDelay     time.Duration // see link
 	dialDelay     time.Duration // added to each TCP handshake
+	// rights are those of each session. By default they are unlimited.
+	rights frontend.Identity
 }
 
 func (s *simulation) addClient(cacheBytes int) *client {

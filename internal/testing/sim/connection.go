@@ -11,7 +11,6 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/client/connpool"
 	"github.com/dalmoor-freight/qgraph/internal/net/auth"
 	"github.com/dalmoor-freight/qgraph/internal/net/transport"
-	"github.com/dalmoor-freight/qgraph/internal/protocol/frontend"
 )
 
 var (
@@ -46,6 +45,9 @@ func (c *client) Dial(pooled *connpool.Connection) connpool.Stream {
 		latency += v.extraClientLatency
 	}
 	opened.requestLink.latency, opened.responseLink.latency = latency, latency
+	if v != nil && c.ownProcess == nil {
+		opened.requestLink.hostDelay, opened.responseLink.hostDelay = c.hostDelay+v.hostDelay, c.hostDelay+v.hostDelay
+	}
 	s.runAfter(c.dialDelay+s.random.drawAround(3*latency), func() { opened.receiveHello(v, dialedAt) })
 	s.runAfter(transport.HandshakeTimeout, func() {
 		if !opened.isOpen {
@@ -75,7 +77,9 @@ func (c *connection) receiveHello(v *server, dialedAt time.Duration) {
 		s.tracef("c%d connects to %v", c.client.number, p)
 		p.connections = append(p.connections, c)
 		c.id = uint32(len(p.connections))
-		p.node.OpenSession(c.id, frontend.Identity{Principal: fmt.Sprint("client ", c.client.number)})
+		identity := c.client.rights
+		identity.Principal = fmt.Sprint("client ", c.client.number)
+		p.node.OpenSession(c.id, identity)
 		welcome := p.newWelcome()
 		arrival, _ := s.drawArrival(&c.responseLink) // a new link is not blocked
 		s.runAt(arrival, func() { c.receiveWelcome(welcome, dialedAt) })

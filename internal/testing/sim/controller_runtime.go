@@ -4,12 +4,13 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
-var errConnectionRefused = errors.New("connection refused")
+var errConnectionRefused error = syscall.ECONNREFUSED
 
 // startTask starts a task that ends with the process at the latest.
 func (c *processController) startTask(deadline time.Duration, run func(*task)) *task {

@@ -115,12 +115,25 @@ type stream struct {
 func (c *depotCluster) startStream(
 	name string, rate float64, duration time.Duration, draw func() func(*txn.Tx) error,
 ) *stream {
+	return c.startClientStream(name, nil, rate, duration, draw)
+}
+
+// startClientStream uses clients or, if that is nil, all of c.loadClients.
+func (c *depotCluster) startClientStream(
+	name string, clients []*client, rate float64, duration time.Duration, draw func() func(*txn.Tx) error,
+) *stream {
 	result := &stream{name: name}
+	getClients := func() []*client {
+		if clients == nil {
+			return c.loadClients
+		}
+		return clients
+	}
 	drawGap := func() time.Duration { return time.Duration(c.random.ExpFloat64() / rate * float64(time.Second)) }
 	for at := c.now; at < c.now+duration; at += drawGap() {
 		c.runAt(at, func() {
 			c.startTask(func(running *task) {
-				err := (&caller{drawElement(c.random, c.loadClients...), running, cmp.Or(c.streamTimeout, hotTimeout)}).Run(result.options, draw())
+				err := (&caller{drawElement(c.random, getClients()...), running, cmp.Or(c.streamTimeout, hotTimeout)}).Run(result.options, draw())
 				if err == nil {
 					result.latencies = append(result.latencies, c.now-at)
 				} else {

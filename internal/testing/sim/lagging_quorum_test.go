@@ -8,13 +8,14 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // A follower outside the primary quorum gets its entries late, and the other follower has dropped them by then.
 func TestFailoverNeedsNoCheckpointForADeferredFollower(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, commitAfterDeferralAndFailover(t, 256))
+	if err := commitAfterDeferralAndFailover(t, 256); err != nil {
+		t.Error(err)
+	}
 }
 
 // It also shows that the short log, and not the blocked link, fails the test above.

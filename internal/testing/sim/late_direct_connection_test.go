@@ -20,7 +20,7 @@ func (c *depotCluster) startSlowRewrites(key string, rate float64, duration, run
 	})
 }
 
-// The lock requests queue at the session server, and the commits go to the leader once that connection is open.
+// The connection to the leader opens late, so lock requests wait for it or queue at the session server.
 // Functions of 8 ms share a queue (isClientSilent), and those of 30 ms have one each.
 func TestLateDirectConnectionDelaysNoLocks(t *testing.T) {
 	t.Parallel()
@@ -50,7 +50,7 @@ func TestLateDirectConnectionDelaysNoLocks(t *testing.T) {
 	}
 }
 
-// The client follows no redirects after its first burst, so the second one stays queued at the former leader.
+// The second burst is queued at the former leader when that changes.
 func TestLeaderChangeWithoutRedirectsDelaysNoLocks(t *testing.T) {
 	t.Parallel()
 	const runTime = 8 * time.Millisecond

@@ -65,7 +65,7 @@ func (s *simulation) disconnectClients() {
 func (s *simulation) checkGauges(p *process) error {
 	openConnections := slices.DeleteFunc(slices.Clone(p.connections), func(c *connection) bool { return c == nil })
 	limits := map[string]int{
-		"sessions": len(openConnections), "watches": 0, "live_query_bytes": 0, "snapshots": 0, "queued_moves": 0, "hot_objects": 0,
+		"sessions": len(openConnections), "watches": 0, "live_query_bytes": 0, "snapshots": 0, "queued_moves": 0, "hot_objects": 0, "large_commit_bytes": 0,
 		"cache_bytes": s.config.limits.CacheBytes, "retained_log_bytes": s.config.limits.LogBytes,
 	}
 	gauges := p.getStatus().Gauges

@@ -13,6 +13,7 @@ type link struct {
 	latency      time.Duration
 	extraLatency time.Duration
 	distance     time.Duration // a delay that does not vary
+	hostDelay    time.Duration // the mean of an exponential delay, as on machines whose CPU time is stolen
 	lastArrival  time.Duration
 	blockedUntil time.Duration
 	// buffersWhileBlocked delivers the messages late, as TCP does, instead of losing them.
@@ -78,6 +79,9 @@ func (s *simulation) drawArrival(l *link) (time.Duration, bool) {
 	delay := s.random.drawAround(l.latency + l.extraLatency)
 	if s.noise.delaySpike > 0 && s.random.drawBool(s.noise.delaySpike) {
 		delay *= delaySpikeFactor
+	}
+	if l.hostDelay > 0 {
+		delay += time.Duration(s.random.ExpFloat64() * float64(l.hostDelay))
 	}
 	if s.noise.retransmission > 0 && s.random.drawBool(s.noise.retransmission) {
 		delay += retransmissionTimeout

@@ -45,3 +45,34 @@ func TestServerThatFailsRepeatedlyTakesItsShardsBackOnce(t *testing.T) {
 		})
 	}
 }
+
+// On a contended host, a server is slow while it leads, and just below that limit while it does not.
+func TestServerThatStaysSlowerThanItsPeersGetsNoShardBack(t *testing.T) {
+	t.Parallel()
+	const duration = time.Minute
+	c := startDepotClusterWith(t, 2*time.Millisecond, 7, 1)
+	c.createDepot("depot", false)
+	reassignments := c.startReassignments("depot", 20, duration)
+	c.advance(3 * time.Second)
+	contended := c.servers[0]
+	setLatency := func(latency time.Duration) {
+		for _, other := range c.listOtherServers(contended) {
+			c.getLink(contended.id, other.id).extraLatency = latency
+		}
+	}
+	countLedShards := contended.processes[0].node.CountLedShards
+	shardCount, earlierCount := countLedShards(), c.sumCounter("elections")
+	for end := c.now + duration; c.now < end; c.advance(100 * time.Millisecond) {
+		if setLatency(15 * time.Millisecond); countLedShards() > 0 {
+			setLatency(50 * time.Millisecond)
+		}
+	}
+	if count := int(c.sumCounter("elections") - earlierCount); count >= 2*shardCount {
+		t.Errorf("%d elections for the %d shards of the contended server, expected about one for each", count, shardCount)
+	}
+	c.expectCommits(reassignments, time.Second)
+	setLatency(0)
+	if c.advance(40 * time.Second); countLedShards() != shardCount {
+		t.Errorf("the server leads %d shards 40 s after the contention, expected %d", countLedShards(), shardCount)
+	}
+}

@@ -34,5 +34,9 @@ func TestOnePercentPacketLossFailsNoTransaction(t *testing.T) {
 		t.Fatalf("without packet loss: %v", err)
 	}
 	c.noise.retransmission = 0.01
-	knownbug.ExpectFailure(t, runUpdates(6*time.Second))
+	var violation error
+	for round := 0; round < 4 && violation == nil; round++ { // about one round in five has no failure
+		violation = runUpdates(6 * time.Second)
+	}
+	knownbug.ExpectFailure(t, violation)
 }

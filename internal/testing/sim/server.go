@@ -23,6 +23,7 @@ type server struct {
 	isPoweredOff       bool // it refuses no connection, so peers notice only its silence
 	diskStalledUntil   time.Duration
 	extraDiskLatency   time.Duration // added to config.diskLatency
+	hostDelay          time.Duration // see link
 	extraClientLatency time.Duration // added to config.clientLatency
 
 	// isFaulty counts the server towards the fault bound: it has lost disk state, runs twice or is

@@ -7,7 +7,7 @@ import (
 )
 
 // maxDependencyDepth bounds the votes that one abort can take with it along one object.
-const maxDependencyDepth = 8
+const maxDependencyDepth = 32
 
 // classifyPart returns whether a vote on part may depend on an undecided vote, because evaluating
 // part needs no body's content or existence, and whether a vote may depend on it, because it only

@@ -48,6 +48,8 @@ type Outcome struct {
 	// Subsets has bit i set if the operation also belongs to the series Stream.SubsetNames[i].
 	Subsets                                  uint
 	Attempts, Reads, CacheHits, ClockEntries int
+	// Phases is optional. The recorder computes its first element.
+	Phases Phases
 }
 
 // Stream is one kind of operation and its load.

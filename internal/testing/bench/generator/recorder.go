@@ -3,8 +3,11 @@ package generator
 import (
 	"errors"
 	"math"
+	"regexp"
 	"sync"
 	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
 
 // maxErrorKinds bounds Series.Errors. Further kinds are counted under "other".
@@ -48,6 +51,9 @@ func (r *Recorder) NewProbe(name string, subsetNames ...string) *Probe {
 func (p *Probe) Record(scheduled, finished time.Time, outcome Outcome) {
 	start := p.recorder.schedule.GetMeasurementStart()
 	timing := operationTiming{scheduled: scheduled.Sub(start), finished: finished.Sub(start)}
+	if outcome.Err != nil { // before the lock: under it, the pattern would limit the rate of refusals
+		outcome.Err = errors.New(describeErrorKind(outcome.Err))
+	}
 	p.recorder.mutex.Lock()
 	defer p.recorder.mutex.Unlock()
 	timing.end = p.recorder.end.Sub(start)
@@ -97,7 +103,7 @@ type operationTiming struct{ scheduled, finished, end time.Duration }
 
 func (s *Series) record(timing operationTiming, outcome Outcome) {
 	if outcome.Err != nil {
-		s.countError(findRootCause(outcome.Err).Error(), 1)
+		s.countError(outcome.Err.Error(), 1)
 	} else {
 		s.Acknowledged++
 		if timing.finished >= 0 && timing.finished < timing.end {
@@ -108,6 +114,7 @@ func (s *Series) record(timing operationTiming, outcome Outcome) {
 	if timing.scheduled < 0 || timing.scheduled >= timing.end {
 		return
 	}
+	s.Phases.record(timing.finished-timing.scheduled, outcome)
 	second := s.getSecond(int(timing.scheduled / time.Second))
 	second.Attempts += int64(outcome.Attempts)
 	second.Reads += int64(outcome.Reads)
@@ -135,6 +142,17 @@ func (s *Series) countError(kind string, count int64) {
 		kind = "other"
 	}
 	s.Errors[kind] += count
+}
+
+// variablePartPattern matches the keys, names and numbers of an error message.
+var variablePartPattern = regexp.MustCompile(`"[^"]*"|\S*\d\S*`)
+
+// describeErrorKind returns the root cause of err. For a refusal, it adds the rule that has refused.
+func describeErrorKind(err error) string {
+	if errors.Is(err, txn.ErrOverloaded) {
+		return variablePartPattern.ReplaceAllLiteralString(err.Error(), "_")
+	}
+	return findRootCause(err).Error()
 }
 
 func findRootCause(err error) error {

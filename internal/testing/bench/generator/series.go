@@ -13,6 +13,7 @@ type Series struct {
 	Acknowledged int64            `json:"acknowledged"`
 	Errors       map[string]int64 `json:"errors,omitempty"`
 	Timeline     []Second         `json:"timeline"`
+	Phases       PhaseProfile     `json:"phases,omitempty"`
 
 	lastCompletion time.Duration
 }
@@ -74,6 +75,7 @@ func (s *Series) Merge(other *Series) {
 	s.LongestStall = max(s.LongestStall, other.LongestStall)
 	s.DurationSeconds = max(s.DurationSeconds, other.DurationSeconds)
 	s.Acknowledged += other.Acknowledged
+	s.Phases.merge(other.Phases)
 	for kind, count := range other.Errors {
 		s.countError(kind, count)
 	}

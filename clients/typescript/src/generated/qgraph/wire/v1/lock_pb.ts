@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file qgraph/wire/v1/lock.proto.
  */
 export const file_qgraph_wire_v1_lock: GenFile = /*@__PURE__*/
-  fileDesc("ChlxZ3JhcGgvd2lyZS92MS9sb2NrLnByb3RvEg5xZ3JhcGgud2lyZS52MSKJAwoLTG9ja1JlcXVlc3QSDgoGbWVtYmVyGAEgASgGEiMKBXBhcnRzGAIgAygLMhQucWdyYXBoLndpcmUudjEuUGFydBIWCg5jb250ZW5kZWRfa2V5cxgDIAMoCRIqCg1mb2xsb3dlZF9yZWZzGAQgAygLMhMucWdyYXBoLndpcmUudjEuUmVmEhAKCHByaW9yaXR5GAUgASgEEhIKCnRpbWVvdXRfbXMYBiABKA0SDgoGcnVuX3VzGAcgASgNEhUKDXJvdW5kX3RyaXBfdXMYCCABKA0SFgoOY29uZmxpY3RfY291bnQYCSABKA0SEwoLZ3JhbnRfY291bnQYCiABKA0SEgoKcnVuc19hbG9uZRgLIAEoCBIYChBmb2xsb3dzX3JlZGlyZWN0GAwgASgIEhEKCXF1ZXVlX2tleRgNIAEoCRIaChJtYXhfcXVldWVfZGVsYXlfbXMYDiABKA0SKgoFc2NhbnMYFCADKAsyGy5xZ3JhcGgud2lyZS52MS5TY2FuUmVxdWVzdCJrCgtTY2FubmVkUGFnZRINCgVzaGFyZBgBIAEoDRIoCgVyYW5nZRgCIAEoCzIZLnFncmFwaC53aXJlLnYxLlJhbmdlUmVhZBIjCgVpdGVtcxgDIAMoCzIULnFncmFwaC53aXJlLnYxLkl0ZW0imwEKCUxvY2tHcmFudBIMCgRsb2NrGAEgASgGEhAKCGxlYXNlX3VzGAIgASgNEg8KB21lbWJlcnMYAyADKAYSDgoGc2hhcmRzGAQgAygNEg8KB3dhaXRfdXMYBSABKA0SCwoDa2V5GAYgASgJEhsKE2xlYWRlcl9odHRwX2FkZHJlc3MYCCABKAkSEgoKc3RhbGVfa2V5cxgJIAMoCSLZAQoJU2hhcmRMb2NrEhMKC3RyYW5zYWN0aW9uGAEgASgGEhAKCHByaW9yaXR5GAIgASgEEgwKBGtleXMYAyADKAkSIgoEcGFydBgEIAEoCzIULnFncmFwaC53aXJlLnYxLlBhcnQSFAoMc2hhcmVzX3JlYWRzGAUgASgIEhcKD2hhc19vdGhlcl9sb2NrcxgGIAEoCBIaChJyZWRpcmVjdF90aHJlc2hvbGQYCCABKA0SDwoHaXNfc2xvdxgUIAEoCBIRCgltYXlfeWllbGQYFSABKAhKBAgHEAhCNlo0Z2l0aHViLmNvbS9kYWxtb29yLWZyZWlnaHQvcWdyYXBoL2ludGVybmFsL2Jhc2Uvd2lyZWIGcHJvdG8z", [file_qgraph_wire_v1_transaction]);
+  fileDesc("ChlxZ3JhcGgvd2lyZS92MS9sb2NrLnByb3RvEg5xZ3JhcGgud2lyZS52MSKJAwoLTG9ja1JlcXVlc3QSDgoGbWVtYmVyGAEgASgGEiMKBXBhcnRzGAIgAygLMhQucWdyYXBoLndpcmUudjEuUGFydBIWCg5jb250ZW5kZWRfa2V5cxgDIAMoCRIqCg1mb2xsb3dlZF9yZWZzGAQgAygLMhMucWdyYXBoLndpcmUudjEuUmVmEhAKCHByaW9yaXR5GAUgASgEEhIKCnRpbWVvdXRfbXMYBiABKA0SDgoGcnVuX3VzGAcgASgNEhUKDXJvdW5kX3RyaXBfdXMYCCABKA0SFgoOY29uZmxpY3RfY291bnQYCSABKA0SEwoLZ3JhbnRfY291bnQYCiABKA0SEgoKcnVuc19hbG9uZRgLIAEoCBIYChBmb2xsb3dzX3JlZGlyZWN0GAwgASgIEhEKCXF1ZXVlX2tleRgNIAEoCRIaChJtYXhfcXVldWVfZGVsYXlfbXMYDiABKA0SKgoFc2NhbnMYFCADKAsyGy5xZ3JhcGgud2lyZS52MS5TY2FuUmVxdWVzdCJrCgtTY2FubmVkUGFnZRINCgVzaGFyZBgBIAEoDRIoCgVyYW5nZRgCIAEoCzIZLnFncmFwaC53aXJlLnYxLlJhbmdlUmVhZBIjCgVpdGVtcxgDIAMoCzIULnFncmFwaC53aXJlLnYxLkl0ZW0iswEKCUxvY2tHcmFudBIMCgRsb2NrGAEgASgGEhAKCGxlYXNlX3VzGAIgASgNEg8KB21lbWJlcnMYAyADKAYSDgoGc2hhcmRzGAQgAygNEg8KB3dhaXRfdXMYBSABKA0SCwoDa2V5GAYgASgJEhsKE2xlYWRlcl9odHRwX2FkZHJlc3MYCCABKAkSFgoObGVhZGVyX2FkZHJlc3MYCiABKAkSEgoKc3RhbGVfa2V5cxgJIAMoCSLvAQoJU2hhcmRMb2NrEhMKC3RyYW5zYWN0aW9uGAEgASgGEhAKCHByaW9yaXR5GAIgASgEEgwKBGtleXMYAyADKAkSIgoEcGFydBgEIAEoCzIULnFncmFwaC53aXJlLnYxLlBhcnQSFAoMc2hhcmVzX3JlYWRzGAUgASgIEhcKD2hhc19vdGhlcl9sb2NrcxgGIAEoCBIaChJyZWRpcmVjdF90aHJlc2hvbGQYCCABKA0SDwoHaXNfc2xvdxgUIAEoCBIRCgltYXlfeWllbGQYFSABKAgSFAoMb21pdHNfbW92aW5nGBYgASgISgQIBxAIQjZaNGdpdGh1Yi5jb20vZGFsbW9vci1mcmVpZ2h0L3FncmFwaC9pbnRlcm5hbC9iYXNlL3dpcmViBnByb3RvMw", [file_qgraph_wire_v1_transaction]);
 
 /**
  * LockRequest describes the last run of a transaction, and asks for an advisory lock for its next run. The front
@@ -222,6 +222,13 @@ export type LockGrant = Message<"qgraph.wire.v1.LockGrant"> & {
   leaderHttpAddress: string;
 
   /**
+   * only in a redirect
+   *
+   * @generated from field: string leader_address = 10;
+   */
+  leaderAddress: string;
+
+  /**
    * of objects that may have changed and are not among the items; a run must read them
    *
    * @generated from field: repeated string stale_keys = 9;
@@ -301,6 +308,13 @@ export type ShardLock = Message<"qgraph.wire.v1.ShardLock"> & {
    * @generated from field: bool may_yield = 21;
    */
   mayYield: boolean;
+
+  /**
+   * The request does not wait for a moving object other than keys[0]. Its item then has only a key.
+   *
+   * @generated from field: bool omits_moving = 22;
+   */
+  omitsMoving: boolean;
 };
 
 /**

@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file qgraph/wire/v1/standby.proto.
  */
 export const file_qgraph_wire_v1_standby: GenFile = /*@__PURE__*/
-  fileDesc("ChxxZ3JhcGgvd2lyZS92MS9zdGFuZGJ5LnByb3RvEg5xZ3JhcGgud2lyZS52MSKyAQoLQ2x1c3RlclJvbGUSFAoMY2hhbmdlX2NvdW50GAEgASgEEhIKCnJlcXVlc3RfaWQYAiABKAYSDAoEdGVybRgDIAEoBBIRCglpc19wYXVzZWQYBCABKAgSKAoHcGFpcmluZxgFIAEoCzIXLnFncmFwaC53aXJlLnYxLlBhaXJpbmcSLgoKc3VjY2Vzc2lvbhgGIAEoCzIaLnFncmFwaC53aXJlLnYxLlN1Y2Nlc3Npb24iawoNUmVtb3RlQ2x1c3RlchIKCgJpZBgBIAEoBhIMCgR0ZXJtGAIgASgEEhEKCWFkZHJlc3NlcxgDIAMoCRIXCg9mYXVsdF90b2xlcmFuY2UYBCABKA0SFAoMYW5jZXN0b3JfaWRzGAUgAygGInIKB1BhaXJpbmcSCgoCaWQYASABKAQSLgoHcHJpbWFyeRgCIAEoCzIdLnFncmFwaC53aXJlLnYxLlJlbW90ZUNsdXN0ZXISFAoMZmlyc3RfY3Vyc29yGAMgASgJEhUKDWRpc2NhcmRzX2RhdGEYBCABKAgikAEKClN1Y2Nlc3Npb24SLQoGZm9ybWVyGAEgASgLMh0ucWdyYXBoLndpcmUudjEuUmVtb3RlQ2x1c3RlchITCgtsYXN0X2N1cnNvchgCIAEoCRIVCg1jdXJyZW50X2F0X21zGAMgASgDEhQKDGZpcnN0X2N1cnNvchgEIAEoCRIRCglpc19mZW5jZWQYBSABKAgibAoRQ2x1c3RlclJvbGVDaGFuZ2USKQoEcm9sZRgBIAEoCzIbLnFncmFwaC53aXJlLnYxLkNsdXN0ZXJSb2xlEiwKBWZlbmNlGAIgASgLMh0ucWdyYXBoLndpcmUudjEuUmVtb3RlQ2x1c3RlciKOAQoPU3RhbmRieVByb2dyZXNzEhIKCnBhaXJpbmdfaWQYASABKAQSFAoMdXBkYXRlX2NvdW50GAIgASgEEg4KBmN1cnNvchgDIAEoCRIVCg1jdXJyZW50X2F0X21zGAQgASgDEhsKE3NlZWRlZF9vYmplY3RfY291bnQYBSABKAQSDQoFZXJyb3IYBiABKAlCNlo0Z2l0aHViLmNvbS9kYWxtb29yLWZyZWlnaHQvcWdyYXBoL2ludGVybmFsL2Jhc2Uvd2lyZWIGcHJvdG8z");
+  fileDesc("ChxxZ3JhcGgvd2lyZS92MS9zdGFuZGJ5LnByb3RvEg5xZ3JhcGgud2lyZS52MSKyAQoLQ2x1c3RlclJvbGUSFAoMY2hhbmdlX2NvdW50GAEgASgEEhIKCnJlcXVlc3RfaWQYAiABKAYSDAoEdGVybRgDIAEoBBIRCglpc19wYXVzZWQYBCABKAgSKAoHcGFpcmluZxgFIAEoCzIXLnFncmFwaC53aXJlLnYxLlBhaXJpbmcSLgoKc3VjY2Vzc2lvbhgGIAEoCzIaLnFncmFwaC53aXJlLnYxLlN1Y2Nlc3Npb24inAEKDVJlbW90ZUNsdXN0ZXISCgoCaWQYASABKAYSDAoEdGVybRgCIAEoBBIRCglhZGRyZXNzZXMYAyADKAkSFwoPZmF1bHRfdG9sZXJhbmNlGAQgASgNEhQKDGFuY2VzdG9yX2lkcxgFIAMoBhIvCgh1bmZlbmNlZBgGIAMoCzIdLnFncmFwaC53aXJlLnYxLlJlbW90ZUNsdXN0ZXIicgoHUGFpcmluZxIKCgJpZBgBIAEoBBIuCgdwcmltYXJ5GAIgASgLMh0ucWdyYXBoLndpcmUudjEuUmVtb3RlQ2x1c3RlchIUCgxmaXJzdF9jdXJzb3IYAyABKAkSFQoNZGlzY2FyZHNfZGF0YRgEIAEoCCLJAQoKU3VjY2Vzc2lvbhItCgZmb3JtZXIYASABKAsyHS5xZ3JhcGgud2lyZS52MS5SZW1vdGVDbHVzdGVyEhMKC2xhc3RfY3Vyc29yGAIgASgJEhUKDWN1cnJlbnRfYXRfbXMYAyABKAMSFAoMZmlyc3RfY3Vyc29yGAQgASgJEhEKCWlzX2ZlbmNlZBgFIAEoCBI3ChBlYXJsaWVyX3VuZmVuY2VkGAYgAygLMh0ucWdyYXBoLndpcmUudjEuUmVtb3RlQ2x1c3RlciJsChFDbHVzdGVyUm9sZUNoYW5nZRIpCgRyb2xlGAEgASgLMhsucWdyYXBoLndpcmUudjEuQ2x1c3RlclJvbGUSLAoFZmVuY2UYAiABKAsyHS5xZ3JhcGgud2lyZS52MS5SZW1vdGVDbHVzdGVyIo4BCg9TdGFuZGJ5UHJvZ3Jlc3MSEgoKcGFpcmluZ19pZBgBIAEoBBIUCgx1cGRhdGVfY291bnQYAiABKAQSDgoGY3Vyc29yGAMgASgJEhUKDWN1cnJlbnRfYXRfbXMYBCABKAMSGwoTc2VlZGVkX29iamVjdF9jb3VudBgFIAEoBBINCgVlcnJvchgGIAEoCUI2WjRnaXRodWIuY29tL2RhbG1vb3ItZnJlaWdodC9xZ3JhcGgvaW50ZXJuYWwvYmFzZS93aXJlYgZwcm90bzM");
 
 /**
  * ClusterRole says whether a cluster is a primary or a standby (R1-R4). It needs cluster version 3.
@@ -31,7 +31,7 @@ export type ClusterRole = Message<"qgraph.wire.v1.ClusterRole"> & {
   requestId: bigint;
 
   /**
-   * each promotion takes one above all that it knows of
+   * each promotion takes its Unix time in ms, or one above all that it knows of
    *
    * @generated from field: uint64 term = 3;
    */
@@ -98,6 +98,13 @@ export type RemoteCluster = Message<"qgraph.wire.v1.RemoteCluster"> & {
    * @generated from field: repeated fixed64 ancestor_ids = 5;
    */
   ancestorIds: bigint[];
+
+  /**
+   * the clusters that it still has to fence, without this field
+   *
+   * @generated from field: repeated qgraph.wire.v1.RemoteCluster unfenced = 6;
+   */
+  unfenced: RemoteCluster[];
 };
 
 /**
@@ -185,6 +192,13 @@ export type Succession = Message<"qgraph.wire.v1.Succession"> & {
    * @generated from field: bool is_fenced = 5;
    */
   isFenced: boolean;
+
+  /**
+   * the other clusters that this one still has to fence
+   *
+   * @generated from field: repeated qgraph.wire.v1.RemoteCluster earlier_unfenced = 6;
+   */
+  earlierUnfenced: RemoteCluster[];
 };
 
 /**

@@ -1,0 +1,394 @@
+# Figures of earlier releases and superseded builds
+
+These were on the [performance page](../docs/performance.md) before the commit path was rewritten, or while it was. **None is of the current code.**
+Those of 141b739 and c331aa6 are of an earlier release. Those of 57353e44 are of the rewritten commit path, before its last changes. All others, also those marked "now", are of
+development builds that led up to the release b69ded6. The commits that they name are not in this repository's history.
+
+## One machine
+
+Otherwise idle virtual machines with 32 AMD EPYC cores and one disk: about 0.2 ms per sync, and 16 us per loopback round trip.
+Unless stated, a figure is the median (range) of three alternating runs in a closed loop, times are in ms, and CPU is the servers'
+time per commit in us. Most measurements last only 1 to 5 s, and the machines differ, so compare only adjacent figures.
+The invariants held in every check. The [journal](one-machine-figures.md) has the individual runs.
+
+### Against PostgreSQL 18
+
+Commit 57353e44 on the large fleet: five members on 16 cores, the driver on 12, and equally hot depots. Each system was loaded once, and ran three rounds of 30 s.
+Each system's slowest round was the first. The [journal](commit-path-figures.md) has the command, the runs and their checks.
+
+| all depots | in flight | txn/s | p50 | p99 | CPU | client CPU |
+|---|--:|--:|--:|--:|--:|--:|
+| **qgraph**, plain code | 96 | 33,105 (26,135-34,413) | 2.6 | 7.7 (7.2-9.4) | 438 | 171 |
+| PostgreSQL, row locks | 64 | 13,902 (12,867-14,931) | 3.9 | 9.1 (8.1-13.8) | 698 | 250 |
+| **qgraph**, `Call` | 64 | 18,937 (17,077-19,982) | 3.0 | 9.5 (9.0-10.5) | 708 | 98 |
+| PostgreSQL, stored procedure | 64 | 16,695 (15,343-20,553) | 3.3 | 7.0 (5.4-7.5) | 556 | 100 |
+
+The same commit on another machine, in three rounds of 3 s soon after the load. qgraph's CPU includes the spinning of its helper threads.
+
+| | in flight | txn/s | p50 | p99 | CPU |
+|---|--:|--:|--:|--:|--:|
+| **qgraph**, one client | 1 | 705 (600-876) | 1.3 | 3.0 (2.7-4.2) | 1,899 |
+| PostgreSQL, one client | 1 | 509 (497-511) | 2.0 | 2.8 (2.6-3.1) | 2,503 |
+| plain code | 128 | 31,338 (30,696-35,939) | 3.5 | 13.1 (9.0-14.3) | 465 |
+| ... with JSON values | 128 | 28,259 (23,816-31,850) | 3.8 | 15.0 (10.5-15.7) | 544 |
+| ... with TLS, in a cluster of its own while the host was quieter | 128 | 34,446 (33,874-36,215) | 3.3 | 10.2 (9.7-12.9) | 420 |
+| plain code, its highest rate | 512 | 40,835 (35,834-46,180) | 9.7 | 53 (41-58) | 373 |
+| `Call`, its highest rate | 384 | 31,927 (28,508-35,012) | 7.4 | 51 (51-57) | 468 |
+| `bench reassign`, which has no locality: small fleet, runs of 5 s | 1,024 | 44,829 (43,667-44,954) | 21 | 53 (52-56) | 325 |
+
+The next table is of an earlier build: `bench/compare.sh -workload regional -quick -settle-timeout 30s -systems qgraph,postgresql`, with three rounds of 1 s.
+Its host was contended, which slowed PostgreSQL most. On a quiet one, the ratios were [3.8 to 5.1](one-machine-figures.md).
+
+| one depot, 50 clients | in flight | txn/s | p50 | p99 |
+|---|--:|--:|--:|--:|
+| **qgraph**, plain code | 400 | 2,846 (2,510-3,184) | 138 | 172 |
+| PostgreSQL, row locks | 50 | 361 (326-422) | 27 | 623 |
+| **qgraph**, `Call` | 1,024 | 3,344 (2,492-3,403) | 317 | 741 |
+| PostgreSQL, stored procedure | 50 | 442 (414-672) | 18 | 934 |
+| **qgraph**, `Call` with JSON values | 1,024 | 3,013 (2,237-3,053) | 360 | 721 |
+| PostgreSQL, stored procedure with `jsonb` | 50 | 380 (375-480) | 23 | 811 |
+
+### Against 141b739
+
+`qgraph bench regional --servers 20 --settle`, with plain code, no hints and no injected delay. The release 141b739 commits on about four shards.
+Placement settles at 1.15 shards per commit after 14 to 16 s.
+
+| `--concurrency` | 141b739: txn/s | p99 | CPU | now: txn/s | p99 | CPU |
+|---|--:|--:|--:|--:|--:|--:|
+| 128 | 19,000 (17,600-19,100) | 17 | 823 | 21,300 (16,200-24,900) | 16 | 614 |
+| 256 | 19,200 (19,000-19,700) | 395 | 818 | 35,700 (25,800-36,100) | 22 | 440 |
+| 1,024 | | | | 51,000 (48,800-53,800) | 120 | 335 |
+| 1,024, `--hot-uniform` | 45,100 (44,100-45,700) | 73 | 414 | 49,100 (36,200-50,400) | 83 | 361 |
+
+The hottest depot limits 141b739. With 2,048 in flight the rate stays at 51,200, the p99 is 565, and up to 0.2% miss.
+
+On 120 servers with `--latency 0.5ms`, placement settles at 1.18 after 22 s. These are two runs of each version, on another machine:
+
+| `--concurrency` | 141b739: txn/s | p99 | now: txn/s | p99 |
+|---|--:|--:|--:|--:|
+| 256 | 4,800; 5,200 | 1,280; 1,470 | 10,600; 11,800 | 63; 55 |
+| 1,024 | | | 15,600; 16,700 | 338; 287 |
+| 1,024, `--hot-uniform` | 11,800; 13,200 | 266; 239 | 19,000; 21,900 | 225; 182 |
+
+Their 32 cores cannot serve 40,000 reassignments a second: most of them miss.
+
+At a moderate load, few commits share a frame or a sync. With `--servers 20 --latency 0.5ms --rate 5000 --hot-uniform`:
+
+| version | p50 | p99 | CPU | frames | syncs | KB to disk |
+|---|--:|--:|--:|--:|--:|--:|
+| 141b739 | 9.4 | 17 | 2,137 (2,113-2,170) | 38 | 5.0 | 45 |
+| now | 7.9 | 19 | 1,420 (1,340-1,443) | 16 | 3.7 | 41 |
+
+These servers were in their first minute, in which the log's files grow and each byte is written twice.
+
+`qgraph bench reassign` has no locality, so no object moves:
+
+| flags | version | txn/s | p50 | p99 | CPU | client CPU |
+|---|---|--:|--:|--:|--:|--:|
+| `--pin-servers 0-15 --server-cpus 4 --concurrency 1024 --hot-uniform --warm-up 7s` | 141b739 | 56,100 (55,700-58,000) | 16 | 43 (42-46) | 198 | 107 |
+| | now | 48,200 (48,000-48,900) | 18 | 54 (52-54) | 236 | 131 |
+| `--servers 20 --rate 5000` | 141b739 | 5,000 | 3.7 | 6.9 (6.6-8.0) | 1,837 | 625 |
+| | now | 5,000 | 4.3 | 8.3 (8.1-8.5) | 1,744 | 601 |
+| `--fleet tiny --concurrency 1 --clients 1` | 141b739, which polls without sleeping | 1,200 | 0.78 | 1.7 (1.4-1.9) | 3,902 | 284 |
+| | now | 600 | 1.7 | 3.3 (3.0-3.3) | 2,406 | 400 |
+
+On five idle servers, `qgraph bench regional --steps load --fleet large` writes 437,000 (297,000-518,000) objects/s. The small fleet takes 0.6 s (0.5-1.4).
+`import` of a million 200-byte values takes 4.1 s (4.1-4.2) against 2.9 s (2.7-3.6) for 141b739, and their `restore` 3.1 s (3.0-3.1) against 2.0 s (2.0-2.3).
+
+### Placement, watches and calls
+
+`qgraph bench regional --servers 20 --hot-uniform --concurrency 1024`:
+
+| flags | txn/s | p99 | CPU | client CPU |
+|---|--:|--:|--:|--:|
+| `--server-flag=--no-automatic-placement` | 37,400 (35,300-38,100) | 82 | 500 | 217 |
+| `--settle` | 49,100 (36,200-50,400) | 83 | 361 | 190 |
+| `--groups` | 53,200 (50,100-54,000) | 71 | 295 | 197 |
+| `--settle --dispatchers --watchers 2000` | 39,000 (36,300-39,500) | 129 | 410 | 285 |
+| `--settle --call` | 49,100 (42,600-49,400) | 101 | 429 | 92 |
+
+Automatic placement gains 31%, and declared groups 42%. On loopback a round trip costs little, so a watch that fills the cache costs more than it saves, and `Call` only moves work to the servers.
+
+### Hot objects and wide views
+
+One depot and its trucks, with 50 clients and a 1 ms round trip. One transaction in ten uses a truck of another depot. The rows come from different machines, and none had a miss.
+
+```sh
+qgraph bench regional --single-depot --clients 50 --latency 0.5ms --rate 2000 --warm-up 4s
+npx tsx bench/hot_depot.ts 2000 4     # in clients/typescript
+qgraph bench regional --single-depot --clients 50 --latency 0.5ms --fleet tiny --groups --call --concurrency 2000 --warm-up 2s --duration 3s
+```
+
+| | commit | txn/s | p50 | p99 |
+|---|---|--:|--:|--:|
+| Plain code, Go | ec29017 | 1,993 (1,982-2,012) | 84 | 191 (191-200) |
+| Plain code, TypeScript | 5f286a6 | 1,969 (1,961-2,027) | 173 | 457 (279-1,073) |
+| `Call` | b491c20 | 9,898 (9,586-10,024) | 203 | 237 (231-256) |
+| ... with `--client-round-trip 30ms` | b491c20 | 10,102 (8,645-10,181) | 199 | 240 (233-297) |
+
+TypeScript's two slower runs had a contended host. One core runs a depot's calls, so its speed sets their rate.
+Offered 12,000 calls a second on all depots, five servers on four cores commit 4,140 to 6,008 and refuse most others. Between 88 and 3,967 of 72,000 end with an unknown outcome.
+
+`qgraph bench scenarios --duration 4s` at commit 45bd546: one run on five servers and 16 cores, beside 1,000 reassignments a second.
+[benchmarks.md](../docs/benchmarks.md#hot-objects-and-wide-views) describes the scenarios. Each p99 is without and with the disturbance.
+
+| scenario | idle latency | p50 under load | writers' p99 | reassignments' p99 |
+|---|--:|--:|--:|--:|
+| `view-100` | 12 | 12 | 46, 19 | 31, 14 |
+| `view-2000` | 23 | 60 | 26, 24 | 16, 22 |
+| `view-20000` | 155 | 332 | 16, 65 | 16, 58 |
+| `traverse-2000` | 27 | 59 | 19, 39 | 22, 31 |
+| `slow-view` | 2,012 | 4,030 | 30, 30 | 24, 22 |
+| `first-pages` | 60 | 81 | 28, 14 | 33, 25 |
+| `scan-20000` | 125 | 168 | 11, 13 | 25, 25 |
+| `absent-keys` | 71 | 129 | 23, 14 | 37, 18 |
+| `moving-hot-set` | 7 | 17 | 110, 136 | 35, 18 |
+| `thinking-client` | 511 | 510 | 17, 44 | 21, 29 |
+| `stalled-client` | 13 | 518 | 17, 19 | 19, 24 |
+| `large-update` | 95 | 175 | 17, 198 | 22, 47 |
+| ... with `--rate 9000` | 108 | 487 | 291, 733 | 98, 147 |
+| `overloaded-object`, on 32 cores | 11 | missed | 36, missed | 32, 126 |
+
+Only the writers of the overloaded object had misses.
+
+`qgraph bench mixed` finds a [cliff](../docs/benchmarks.md#searching-for-cliffs) in 11 of seeds 5000 to 5049 (commit ec29017, 16 cores). At least one of them has refusals.
+The [known kinds](performance-cliffs.md#the-third-search) are frequent views of busy queues, and hot objects whose writers must read further keys under the lock.
+
+### Queries
+
+`qgraph bench queries --shipments N`, commit bc3157e: five servers and one Go client. Pages have 50 objects. The idle figures are medians.
+Those for 20 million are from one run.
+
+| query | 2 million shipments | 20 million |
+|---|--:|--:|
+| First page of "unassigned, due in two hours" | 3.5 (3.4-4.2) | 2.9 |
+| A random page of that index, in reverse | 3.9 (3.9-4.6) | 4.9 |
+| A truck's referrers | 2.9 (2.9-3.0) | 3.2 |
+| A page of a key prefix without a tag | 17 (17-17) | 17 |
+| Count of the list: 4,668 and 47,514 | 2.2 (2.1-2.6) | 4.4 |
+| Count of the index: 0.4 and 4 million | 51 (41-56) | 506 |
+| Count of all keys | 39 (34-39) | 2,049 |
+
+For 12 s, 20 first pages a second then ran beside 500 writes a second, of which half add a shipment to the list or remove one.
+
+| shipments | writes go to | page p50 | page p99 | writers' p99 alone | beside the pages |
+|---|---|--:|--:|--:|--:|
+| 2 million | the whole list | 4.6 (3.8-5.0) | 9.5 (8.5-10.9) | 5.4 (5.0-5.8) | 6.1 (4.5-6.6) |
+| | the first page | 4.6 (4.5-4.6) | 12 (11-17) | 5.9 (5.5-6.1) | 5.4 (4.1-5.6) |
+| 20 million | the whole list | 4.7 | 12 | 8.4 | 8.1 |
+| | the first page | 5.0 | 13 | 7.0 | 4.6 |
+
+### Overload
+
+Three runs on five servers with a round trip of 1 ms. No run returned `ErrUnavailable` while the servers were healthy.
+
+```sh
+taskset -c 5-31 qgraph bench overload --groups --pin-servers 0-4 --server-cpus 1 --duration 6s
+go test ./internal/testing/chaos -long -v -run MajorityPauses
+```
+
+| four times the capacity of 18,300 txn/s | runs |
+|---|--:|
+| goodput, of the capacity | 84%, 83%, 85% |
+| p99 of a refusal, from its scheduled arrival | 44, 2,638, 63 |
+| ... in the last 3 s | 25, 19, 13 |
+| p99 of the other clients before, and from 2 s after | 23/15, 20/17, 28/18 |
+| growth of a server's peak memory, MiB | 43, 4, 33 |
+
+Transactions that are queued in the overload's first half second can be refused just before their deadline. In one run they were over 1% of the refusals.
+
+With three of the five servers paused under 20,000 workers on 8 clients, 99.7% of the refusals take under 10 ms from 2 s after the fault.
+A server grows by at most 12 MiB. From 2 s after their return, nothing is refused and the throughput is as before.
+
+### Background jobs
+
+Dispatchers run at a quarter of the capacity, which is 23,000 to 27,000 txn/s on five servers. No reassignment failed. Each cell has one value per run.
+
+```sh
+taskset -c 15-31 qgraph bench jobs --groups --pin-servers 0-14 --server-cpus 3 --duration 5s   # and: --servers 7 drain
+```
+
+| job | dispatchers' p99, without/with | job's share of the spare capacity |
+|---|--:|--:|
+| 1,000 objects per commit, one worker | 18/23, 14/23, 14/26 | 62%, 82%, 55% |
+| ... 64 workers | 11/21, 18/49, 12/30 | 128%, 112%, 51% |
+| 16 MB per commit | 15/105, 13/52, 15/330 | 19%, 266%, 86% |
+| small marked transactions | 13/17, 12/19, 12/18 | 89%, 69%, 87% |
+| `import` | 12/54, 12/81, 13/28 | 73%, 91%, 60% |
+| `backup` | 12/16, 12/14, 20/19 | 119%, 119%, 95% |
+| `verify` | 11/14, 12/27, 13/20 | 150%, 132%, 146% |
+| `cluster drain` | 27/16, 14/17, 14/16 | |
+
+A share exceeds 100% if the job alone does not fill the cluster. The 16 MB job commits only a few times in each run, so its share varies widely.
+
+## Interfaces
+
+Commit c331aa6, with 5 servers and the client on one idle virtual machine of 8 AMD EPYC cores. Median time of one call in
+milliseconds, one call at a time: the median of three runs, with the worst in brackets. The Go and TypeScript clients have
+their caches off. The gateway's 2 MiB cache serves the gRPC and HTTP reads of small objects, which it still validates.
+
+| call | Go | gRPC | HTTP/JSON | TypeScript | command |
+|---|---|---|---|---|---|
+| read 1 × 200 B | 0.6 (0.6) | 1.0 (1.2) | 0.7 (0.8) | 1.1 (1.2) | 15 (15) |
+| write 1 × 200 B | 0.6 (0.6) | 1.3 (1.5) | 1.2 (1.3) | 1.2 (1.2) | 15 (16) |
+| read 1,000 × 200 B | 6.0 (6.2) | 5.7 (5.7) | 12 (13) | 11 (11) | |
+| write 1,000 × 200 B | 6.3 (6.9) | 9.2 (9.4) | 15 (15) | 16 (17) | |
+| read 1 × 1 MB | 3.5 (3.6) | 6.3 (7.4) | 7.8 (7.8) | 3.8 (4.3) | 32 (33) |
+| write 1 × 1 MB | 8.8 (9.3) | 8.4 (10) | 11 (12) | 14 (14) | 36 (37) |
+| read 1 × 200 B, TLS and token | 0.7 (0.7) | 0.9 (1.0) | 0.8 (0.9) | | 17 (17) |
+| write 1 × 200 B, TLS and token | 0.6 (0.7) | 1.3 (1.4) | 1.2 (1.3) | | 18 (18) |
+| read 1 × 1 MB, TLS and token | 4.8 (5.1) | 8.4 (8.6) | 9.5 (9.7) | | 38 (38) |
+| write 1 × 1 MB, TLS and token | 12 (13) | 12 (12) | 14 (15) | | 44 (44) |
+
+A command's time is mostly the start of its process. In three alternating pairs of runs, `bench reassign` committed 20,041
+(19,451-20,902) txn/s without TLS and 18,640 (18,327-19,932) with mutual TLS, at 235 and 248 us of server CPU per commit.
+
+```sh
+go test -run '^$' -bench Interfaces -benchtime 600ms ./internal/server/gateway
+(cd clients/typescript && npm run bench)
+qgraph bench reassign --concurrency 256 --server-cpus 2 --server-memory 512MiB --warm-up 7s --duration 5s   # and with --tls
+```
+
+## Data larger than memory
+
+Commit c331aa6.
+Five servers, each with all the data, and the driver shared the [8-core machine](#interfaces). Three times, reassignments ran for 23 s
+from 512 workers, and then every server was killed. A restart ends when all five report ready. The invariants held afterwards.
+
+| `bench/restart.sh ...` | objects (values) | peak memory | restart, s | load, objects/s | txn/s, thousands |
+|---|---|--:|--:|--:|--:|
+| `2GiB --fleet small` | 227,000 (45 MB) | 1,102 MiB | 2.8, 2.3, 3.0 | 182,000 | 26.3, 22.0, 24.8 |
+| `2GiB --fleet large` | 2,270,000 (454 MB) | 1,833 MiB | 2.0, 2.9, 1.9 | 202,000 | 18.2, 17.6, 15.7 |
+| `256MiB --fleet large --shipments 6000000` | 6,270,000 (1,254 MB) | **268 MiB** | 4.5, 3.9, 4.1 | 150,000 | 5.4, 6.0, 6.3 |
+
+The memory limit is soft: the last row exceeds it by 5%. When the servers of that row were killed 4 s after the load, the restart took
+10.0 s (one run, on commit 9fab815). The files fitted in the kernel's page cache, so these figures do not include the latency of disk reads.
+
+## Import and backup
+
+Commit c331aa6.
+2,000,000 objects, each with a 96-byte value and one reference, on `qgraph dev --servers 5`, all on the [8-core machine](#interfaces): the
+median of three runs, with the worst in brackets. CPU time and memory are the command's own.
+
+| command | seconds | objects/s | CPU seconds | peak memory |
+|---|--:|--:|--:|--:|
+| `import`, JSON Lines (360 MB) | 8.6 (11.4) | 231,000 | 15 | 144 MB |
+| `export` (360 MB) | 2.8 (3.5) | 714,000 | 8.0 | 61 MB |
+| `backup` (118 MB) | 2.3 (2.4) | 873,000 | 5.6 | 84 MB |
+| `restore` | 6.3 (6.6) | 320,000 | 9.7 | 124 MB |
+
+A snapshot takes six or seven requests per shard, however small the cluster's data. An import parses its input on one thread.
+The table excludes the check for duplicate keys, which [makes this import](input-fidelity.md#cost) about a quarter slower and
+takes about 90 bytes per row. `--duplicates last` omits it.
+
+## Indexes, change feed and continuous backup
+
+Commit a657f01, on a [32-core machine](#one-machine): five servers on 16 cores, the driver on 12, and the consumer or backup on 4. Each of three alternating runs used a new cluster.
+The host was contended in the first round, which gives each row of a657f01 its worst figures. The [journal](feature-costs.md) has the runs.
+
+```sh
+qgraph dev --servers 5 --server-cpus 4 --server-memory 4GiB
+qgraph bench regional --address $SERVER --groups --hot-uniform --concurrency 1024 --warm-up 4s --duration 10s   # --steps load, then --steps run
+qgraph index create NAME --prefix bench/shipment/ --field truck   # each reassignment changes this field
+qgraph changes --consumer NAME --follow > FILE
+qgraph backup --continuous DIRECTORY
+```
+
+| in use | txn/s | of the row "none" | p99 ms | CPU us | reader's lag after 14 s |
+|---|--:|--:|--:|--:|--:|
+| commit d69e2d6, before these features | 34,100 (32,600-34,400) | 87% | 99 (98-101) | 208 (199-215) | |
+| none | 39,400 (26,500-44,500) | | 88 (77-117) | 230 (206-266) | |
+| an index | 33,100 (18,500-34,800) | 84% | 111 (98-175) | 332 (323-387) | |
+| a consumer | 35,100 (18,200-36,200) | 89% | 117 (100-201) | 313 (293-397) | 11 to 12 s |
+| both | 29,000 (26,900-29,800) | 74% | 136 (126-missed) | 428 (420-463) | 11 to 12 s |
+| continuous backup | 33,700 (18,200-34,200) | 85% | 124 (112-200) | 323 (307-447) | 6 to 8 s |
+
+With both, 1.4%, none and 0.3% of the transactions were refused as overloaded. No other run had a miss.
+
+**At that commit neither a consumer nor the backup kept up with this load** (the backup [does now](../docs/performance.md#continuous-backup-and-restore)), so the table omits part of the cost of reading. [Reading the feed](../docs/performance.md#reading-the-change-feed) has current figures.
+The next table is from `qgraph dev --servers 5 --server-memory 4GiB` on a contended host.
+
+| objects of about 200 bytes | `qgraph index create` on a numeric field, one run, s |
+|--:|--:|
+| 2 million | 19 |
+| 20 million | 143 |
+
+On a quiet host, commit ea8e7e1 built the index on `truck` for the 2 million shipments of `--fleet large` in 10 s (three runs: 9.4 to 15.4 s).
+
+## Live queries
+
+Milliseconds from `Watch` to the first frame, and from a commit to its frame, with an `Interval` of 1 ms. Five servers and the Go client shared a [32-core machine](#one-machine), beside 500 other
+writes a second to random objects of the traversal or the index. Each cell has the median and, in brackets, the worst sample. For 2 million objects in the index, those are of three runs
+of nine samples. For 20 million, they are of one run, at commit a657f01 on a contended host.
+
+| live query | 2 million: first frame | new member | edit | 20 million: first frame | new member | edit |
+|---|--:|--:|--:|--:|--:|--:|
+| Traversal of 11 objects, with a counter | 89 (108) | 117 (138) | 56 (70) | 97 (109) | 98 (122) | 56 (65) |
+| Traversal of 1,001 | 103 (118) | 89 (122) | 59 (77) | 106 (112) | 90 (120) | 57 (67) |
+| Traversal of 9,991 | 249 (385) | 94 (146) | 65 (76) | 261 (364) | 98 (111) | 67 (75) |
+| First 20 of the index | 87 (168) | 111 (117) | 56 (73) | 95 (309) | 101 (117) | 37 (78) |
+| First 1,000 | 96 (102) | 110 (124) | 57 (74) | 96 (101) | 111 (117) | 47 (76) |
+| First 10,000 | 248 (341) | 117 (136) | 64 (119) | 238 (255) | 110 (131) | 49 (78) |
+
+```sh
+qgraph dev --servers 5 --server-memory 4GiB &
+go -C bench run ./livequeries -shipments 2000000 -samples 9
+```
+
+## Rebalancing
+
+Commit c331aa6.
+One run on a [32-core machine](#one-machine), with 10 servers, 1,024 shards and 227,000 objects. The load is `reassign` at 5,000 txn/s, an
+eighth of the peak, beside 100 txn/s under the history checker. Each step raised the p99 by at most 46% over the idle step before it.
+No request failed, the checker found no violation, and `qgraph verify` no difference.
+
+| step | seconds | p99 ms | slowest, ms | replicas copied | minimum | MB copied |
+|---|--:|--:|--:|--:|--:|--:|
+| idle, 10 servers | 8.2 | 7.7 | 17 | | | |
+| grow to 12 | 29.4 | 10.5 | 58 | 879 | 853 | 51 |
+| idle, 12 servers | 5.2 | 10.7 | 47 | | | |
+| wipe and restart 1 | 2.1 | 15.6 | 67 | 433 | 433 | 26 |
+| idle, 12 servers | 3.1 | 8.8 | 20 | | | |
+
+```sh
+go build -o bench/bin/ ./cmd/qgraph && cd bench
+go run ./rebalancing -qgraph bin/qgraph -duration 60s -bench-flags "--rate 5000" -steps idle:8,grow:2,idle:5,wipe:1,idle:3
+```
+
+The [journal](rebalancing.md) has larger moves and the loss of servers, on earlier commits.
+
+## Standby
+
+Single runs of `bench/standby.sh` on a contended host, before the standby [stored ahead of writing](standby.md#storing-ahead-of-writing).
+
+| objects | txn/s | lag: median, maximum | cores: standby, follower | promotion | seeding |
+|---|--:|--:|--:|--:|--:|
+| 227,000 | 30,000 | 1.3 s, 1.9 s | 5.0, 1.4 | 0.7 s | 4.8 s |
+| 227,000 | 21,200 | 1.9 s, 2.4 s | 3.7, 1.1 | 0.3 s | 3.4 s |
+| 227,000, with an index | 21,700 | 1.1 s, 1.4 s | 4.9, 1.3 | 0.2 s | 3.2 s |
+| 2,270,000 | 28,900 | 4.1 s, 8.1 s | 5.1, 1.5 | 0.3 s | 15 s |
+| 2,270,000 | 11,600 | 4.1 s, 7.0 s | 4.5, 0.9 | 0.2 s | 25 s |
+
+## Separate machines, 84b5b19
+
+On the earlier commit 84b5b19, at the same rate on 120 machines with 400 million objects, two servers were killed, paused, cut off or slowed 13 times in all, and every server lost 1% of its packets three times.
+The history checker found no violation in 44,159 commits of its own. But 189 of its 38,104 requests failed, and **one probe stalled for 11.7 s**; the cause is unknown.
+The [journal](separate-machines.md) has latencies during failures on earlier commits.
+
+On 20 such machines, settled `regional --hot-uniform` reached 44,000 to 51,000 txn/s in a closed loop of 6,144, with a p99 near 1 s.
+The servers used 1 to 1.6 of their 4 cores, and the hosts took up to 39% of a machine's CPU time.
+
+## A standby without redo segments
+
+`bench/standby.sh` runs both clusters, the follower and the driver on one machine of 32 cores, without injected delay.
+The driver offers 40,000 reassignments a second, and the table counts those that commit within 3 s. The lag is that of `status`. The promotion follows a kill of the primary and the follower under load, and ends with a client's first commit.
+Each row is one run of 20 s with `--fleet large`, in a development build of this release.
+
+| txn/s | lag: median, maximum | promotion |
+|--:|--:|--:|
+| 38,900 | 1.4 s, 4.5 s | 3.1 s |
+| 40,000 | 0.8 s, 1.5 s | 1.1 s |
+| 40,000 | 1.1 s, 2.4 s | 1.2 s |
+
+**The lag stayed under 2 s in only one run.** On separate machines, with 30 servers per cluster and two indexes, that of an earlier build [rose to 21 s in 30 s](standby.md#on-separate-machines).
+A planned switch of small clusters pauses writes for 1.1 to 1.4 s (`TestDrill` in `test/standby`).
