@@ -10,9 +10,10 @@ const (
 	// Version1 is the version of a layout that names none. This binary never sends or logs by its rules.
 	// It opens the data directories of such a cluster only if the whole cluster was stopped.
 	Version1 ClusterVersion = 1
-	// Version2 and Version3 are described in docs/formats.md.
+	// Version2 to Version4 are described in docs/formats.md.
 	Version2 ClusterVersion = 2
 	Version3 ClusterVersion = 3
+	Version4 ClusterVersion = 4
 
 	// BinaryVersion is the highest version that this binary understands.
 	BinaryVersion = Version3
