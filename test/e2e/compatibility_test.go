@@ -17,6 +17,7 @@ import (
 
 	"github.com/dalmoor-freight/qgraph"
 	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
 )
 
@@ -24,9 +25,10 @@ import (
 // is also testdata/COMMIT-metadata.zip.zst, with a data directory, a backup and an archive that have every kind of metadata.
 // To add them: go test ./test/e2e -run TestWriteRelease -release-binary PATH -release-source DIRECTORY -release-commit COMMIT
 var (
-	releaseBinary = flag.String("release-binary", "", "the released qgraph for TestWriteReleaseData and TestRollingUpgrade")
-	releaseSource = flag.String("release-source", "", "the directory with the source of -release-binary, for building functions")
-	releaseCommit = flag.String("release-commit", "", "the commit of -release-binary")
+	releaseBinary  = flag.String("release-binary", "", "the released qgraph for TestWriteReleaseData and TestRollingUpgrade")
+	releaseSource  = flag.String("release-source", "", "the directory with the source of -release-binary, for building functions")
+	releaseVersion = flag.Uint("release-version", uint(wire.BinaryVersion-1), "the highest cluster version of -release-binary")
+	releaseCommit  = flag.String("release-commit", "", "the commit of -release-binary")
 )
 
 const (

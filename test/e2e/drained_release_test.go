@@ -24,9 +24,11 @@ func TestRollingUpgradeLeavesNoClientOnADrainedServer(t *testing.T) {
 	}
 	servers.start(t)
 	expectSuccess(t, servers.listInitArguments()...)
-	t.Run("continuous backup before the upgrade", func(t *testing.T) {
-		expectFailure(t, "needs cluster version 3", "backup", "--continuous", t.TempDir(), members.formatAddressFlag())
-	})
+	if getReleaseVersion() < wire.Version3 {
+		t.Run("continuous backup before the upgrade", func(t *testing.T) {
+			expectFailure(t, "needs cluster version 3", "backup", "--continuous", t.TempDir(), members.formatAddressFlag())
+		})
+	}
 	drained.kill()
 	expectSuccess(t, "cluster", "drain", "s4", members.formatAddressFlag())
 	for _, server := range members {
@@ -62,7 +64,7 @@ func TestRollingUpgradeLeavesNoClientOnADrainedServer(t *testing.T) {
 	})
 	t.Run("layout", func(t *testing.T) {
 		response, err := connectToDrained(t).CallAdmin(newStepContext(t), &wire.AdminRequest{GetLayout: true})
-		if err != nil || !response.Layout.HasVersion(wire.Version3) {
+		if err != nil || !response.Layout.HasVersion(wire.BinaryVersion) {
 			t.Errorf("got %v and cluster version %d, expected the layout of a member", err, response.GetLayout().GetClusterVersion())
 		}
 	})

@@ -87,10 +87,11 @@ func TestUpgradeMigratesRolesAndRevocations(t *testing.T) {
 	c.expectRoles(t, 1, "dispatcher")
 }
 
-// To run it: go test ./test/e2e -run TestReleasedServers -release-binary PATH
+// To run it: go test ./test/e2e -run TestReleasedServers -release-binary PATH -release-version 2
 func TestReleasedServersChangeRightsDuringAnUpgrade(t *testing.T) {
-	if *releaseBinary == "" {
-		t.Skip("needs -release-binary, the path of the previous release")
+	skipWithoutReleaseBinary(t)
+	if getReleaseVersion() != wire.Version2 {
+		t.Skip("only servers of version 2 keep rights outside the metadata")
 	}
 	runReleased := func(arguments ...string) string {
 		output, err := exec.CommandContext(newStepContext(t), *releaseBinary, arguments...).CombinedOutput()

@@ -61,7 +61,7 @@ func TestClusterVersionWaitsForAServerThatIsDown(t *testing.T) {
 		}
 	}
 	time.Sleep(raiseDelay)
-	expected := "cluster version: 2; it rises to 3 once these servers are ready with that version, or forgotten: s4\n"
+	expected := fmt.Sprintf("cluster version: 2; it rises to %d once these servers are ready with that version, or forgotten: s4\n", wire.BinaryVersion)
 	waitUntil(t, func() error {
 		if text, _, _ := runCommand(t, "status", servers.formatAddressFlag()); !strings.Contains(text, expected) {
 			return fmt.Errorf("status lacks %q:\n%s", expected, text)
@@ -101,12 +101,14 @@ func expectReleaseFailure(t *testing.T, expectedMessage string, arguments ...str
 	}
 }
 
-// To run these: go test ./test/e2e -run TestRollingUpgrade -release-binary PATH -release-source DIRECTORY
+// To run these: go test ./test/e2e -run TestRollingUpgrade -release-binary PATH -release-source DIRECTORY -release-version NUMBER
 func skipWithoutReleaseBinary(t *testing.T) {
 	if *releaseBinary == "" {
 		t.Skip("needs -release-binary, the path of the previous release")
 	}
 }
+
+func getReleaseVersion() wire.ClusterVersion { return wire.ClusterVersion(*releaseVersion) }
 
 func TestRollingUpgradeAndRollbackUnderLoad(t *testing.T) {
 	skipWithoutReleaseBinary(t)
@@ -134,7 +136,7 @@ func TestRollingUpgradeAndRollbackUnderLoad(t *testing.T) {
 	}
 	time.Sleep(raiseDelay)
 	report := restartWith(*releaseBinary, 0)
-	if report.ClusterVersion != wire.Version2 || report.Servers[0].Version != wire.Version2 || report.Servers[1].Version != wire.BinaryVersion {
+	if report.ClusterVersion != getReleaseVersion() || report.Servers[0].Version != getReleaseVersion() || report.Servers[1].Version != wire.BinaryVersion {
 		t.Fatalf("after the rollback of s1:\n%s", report.FormatText())
 	}
 	for _, binary := range []string{*releaseBinary, newBinary} {
@@ -152,7 +154,7 @@ func TestRollingUpgradeAndRollbackUnderLoad(t *testing.T) {
 	moveObjectsUnderReleasedClients(t, servers, load)
 
 	requireNoError(t, servers[4].stop(syscall.SIGTERM))
-	expectReleaseFailure(t, "it has format version 3", servers[4].listArguments()...)
+	expectReleaseFailure(t, fmt.Sprint("it has format version ", wire.BinaryVersion), servers[4].listArguments()...)
 	wiped := *servers[4]
 	wiped.binary, wiped.dataDirectory = *releaseBinary, t.TempDir()
 	expectReleaseFailure(t, "upgrade that server", wiped.listArguments("--join", servers[0].address)...)

@@ -16,7 +16,7 @@ const (
 	Version4 ClusterVersion = 4
 
 	// BinaryVersion is the highest version that this binary understands.
-	BinaryVersion = Version3
+	BinaryVersion = Version4
 )
 
 // HasVersion reports whether every server of the cluster understands version.

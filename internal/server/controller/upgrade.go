@@ -39,10 +39,11 @@ func (c *Controller) areAllServersUpgraded(ctx context.Context) bool {
 }
 
 // raiseVersion first makes every server close its data directory to older binaries. None changes the metadata in its former
-// form from then on, so that can be collected. One transaction then stores it and changes the layout. That fails if the
-// stored layout has a server that did not take the first step, such as one that just joined, or an operator has changed it.
+// form, which a cluster below wire.Version3 has, from then on, so that can be collected. One transaction then stores it and
+// changes the layout. That fails if the stored layout has a server that did not take the first step, such as one that just
+// joined, or an operator has changed it.
 func (c *Controller) raiseVersion(ctx context.Context) error {
-	if c.CheckMigration != nil { // only an older binary can reduce the metadata, so a rollback must stay possible
+	if c.CheckMigration != nil && !c.Node.GetLayout().HasVersion(wire.Version3) { // only an older binary can reduce the metadata, so a rollback must stay possible
 		if err := c.CheckMigration(ctx, c.Node.GetLayout()); err != nil {
 			return err
 		}
@@ -66,7 +67,7 @@ func (c *Controller) raiseVersion(ctx context.Context) error {
 		return err
 	}
 	store := c.Store
-	if c.PrepareMigration != nil {
+	if c.PrepareMigration != nil && !migrated.HasVersion(wire.Version3) {
 		migrationCtx, cancel := c.Runtime.WithTimeout(ctx, migrationTimeout)
 		defer cancel()
 		if store, err = c.PrepareMigration(migrationCtx, migrated); err != nil {
