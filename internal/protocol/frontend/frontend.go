@@ -71,7 +71,7 @@ func New(
 	h.Watches = h.newWatchHub(getQueueBytes)
 	h.placer = affinity.NewPlacer(state, (*placementEnvironment)(h), limits.MovesPerSecond)
 	h.waits = waits.NewTable(limits.WatchBytes, h.sumRouteEpochs, h.sessions.sendWakeUp)
-	h.admission = admission{process: state, routes: routes, limits: &h.limits}
+	h.admission = admission{process: state, routes: routes, limits: &h.limits, calls: newCallBudget(&h.limits)}
 	h.sessions = sessionTable{
 		process: state, hasWatch: h.Watches.HasWatch, byClient: map[uint32]*session{},
 		interest: subscription.NewQueue(limits.SubscriptionEntries, h.sessions.sendInvalidation),
@@ -152,7 +152,7 @@ func (h *Frontend) AddStatus(status *wire.NodeStatus) {
 	status.Gauges["sessions"] = uint64(len(h.sessions.byClient))
 	status.Gauges["live_query_bytes"] = uint64(h.Watches.CountQueryBytes())
 	status.Gauges["watches"] = uint64(h.Watches.CountWatches())
-	status.Gauges["requests_in_progress"] = uint64(h.admission.foreground.count + h.admission.background.count + h.resolveCount + h.locks.lockRequestCount)
+	status.Gauges["requests_in_progress"] = uint64(h.admission.foreground.count + h.admission.background.count + h.admission.callCount + h.resolveCount + h.locks.lockRequestCount)
 }
 
 // Flush lends each client's batch to send. It follows a flush of the links, whose batches may refer to requests.

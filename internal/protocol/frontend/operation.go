@@ -40,8 +40,10 @@ type requestState struct {
 	isUpdate               bool // a commit, or a read before one
 	isSearch               bool // a scan, a traversal or a query, whose cost is known only afterwards
 	isWatchLoad            bool
-	isBulkWrite            bool // a foreground commit whose latency does not limit background work
-	hasWait                bool // see wire.Response
+	isCall                 bool
+	functionHash           uint64 // of a call's function name
+	isBulkWrite            bool   // a foreground commit whose latency does not limit background work
+	hasWait                bool   // see wire.Response
 	contention             affinity.Contention
 	lock                   *advisoryLock // that the request is made under, or nil
 	// moves is set for a commit of automatic placement, which has no client and has not been admitted.

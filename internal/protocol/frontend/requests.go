@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/base/workcost"
 )
@@ -88,6 +89,9 @@ func (h *Frontend) admitRequest(op *operation, request *wire.Request) {
 	op.isUpdate = op.isCommit || request.GetRead().GetIsForUpdate()
 	op.isSearch = request.GetScan() != nil || request.GetTraverse() != nil || request.GetQuery() != nil
 	op.isWatchLoad = request.GetRead().GetThroughSessionServer() || request.GetScan().GetThroughSessionServer()
+	if op.isCall = request.GetCall() != nil; op.isCall {
+		op.functionHash = keyspace.HashKey(request.GetCall().Name)
+	}
 	isUnderLock := h.locks.isUnderLock(request)
 	if op.priority = h.admission.choosePriority(op, request, isUnderLock); op.priority == foreground {
 		op.isBulkWrite = s.detectBulkWrite(request.GetCommit(), h.process.Now)

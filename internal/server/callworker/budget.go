@@ -1,6 +1,9 @@
 package callworker
 
-import "github.com/dalmoor-freight/qgraph/internal/base/wire"
+import (
+	"github.com/dalmoor-freight/qgraph/internal/base/fairshare"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
 
 const (
 	// maxCallCount is below the requests that a node admits from one session.
@@ -13,13 +16,13 @@ const (
 
 // Budget bounds the number and the memory of the calls in progress. It is not safe for concurrent use.
 type Budget struct {
-	freeBytes, minCallBytes int
-	bytesByFunction         map[string]int
+	minCallBytes int
+	byFunction   *fairshare.Budget[string]
 }
 
 // NewBudget returns a Budget of limitBytes.
 func NewBudget(limitBytes int) *Budget {
-	return &Budget{limitBytes, limitBytes / maxCallCount, map[string]int{}}
+	return &Budget{limitBytes / maxCallCount, fairshare.NewBudget[string](limitBytes)}
 }
 
 func (b *Budget) measureCall(request *wire.CallRequest) int {
@@ -28,21 +31,15 @@ func (b *Budget) measureCall(request *wire.CallRequest) int {
 
 // Acquire reports whether request may start. If so, Release must follow.
 func (b *Budget) Acquire(request *wire.CallRequest) bool {
-	if b.bytesByFunction[request.Name] >= maxShareOfRest*b.freeBytes {
-		return false
+	byteCount := b.measureCall(request)
+	hasRoom := b.byFunction.HasRoom(request.Name, byteCount, maxShareOfRest)
+	if hasRoom {
+		b.byFunction.Add(byteCount, request.Name)
 	}
-	b.addBytes(request.Name, b.measureCall(request))
-	return true
+	return hasRoom
 }
 
 // Release ends an Acquire.
 func (b *Budget) Release(request *wire.CallRequest) {
-	b.addBytes(request.Name, -b.measureCall(request))
-}
-
-func (b *Budget) addBytes(name string, byteCount int) {
-	b.freeBytes -= byteCount
-	if b.bytesByFunction[name] += byteCount; b.bytesByFunction[name] == 0 {
-		delete(b.bytesByFunction, name)
-	}
+	b.byFunction.Add(-b.measureCall(request), request.Name)
 }
