@@ -13,6 +13,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/backup"
+	"github.com/dalmoor-freight/qgraph/internal/base/cmdline"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/connpool"
 	"github.com/dalmoor-freight/qgraph/internal/client/session"
@@ -130,7 +131,7 @@ func newRestoreCommand() *cobra.Command {
 		}
 		summary, err := backup.Restore(ctx, connected, file, progress, *validNames...)
 		if err == nil {
-			progress.Report("if this cluster replaces the source of the backup, run `qgraph cluster promote`")
+			progress.Report("if this cluster replaces the source of the backup, run " + cmdline.FormatInline("cluster promote"))
 		}
 		return "restored " + describeBackup(summary), err
 	})

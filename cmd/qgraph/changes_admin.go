@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dalmoor-freight/qgraph"
+	"github.com/dalmoor-freight/qgraph/internal/base/cmdline"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -29,7 +30,7 @@ func newEnableChangesCommand() *cobra.Command {
 		"omit the transactions that change only keys with this `PREFIX`; a continuous backup and a standby then fail; repeat it for several")
 	setClientAction(command, func(ctx context.Context, client *qgraph.Client, _ []string) error {
 		if *maxAge == 0 || maxBytes == 0 { // the client would use its defaults
-			return errors.New("--max-age and --max-size must be positive; `qgraph changes disable` ends the feed")
+			return errors.New("--max-age and --max-size must be positive; " + cmdline.FormatInline("changes disable") + " ends the feed")
 		}
 		err := client.EnableChanges(ctx, qgraph.ChangeRetention{
 			MaxAge: *maxAge, MaxBytes: int64(maxBytes), PreviousPrefixes: *previousPrefixes, ExcludedPrefixes: *excludedPrefixes,
@@ -54,7 +55,8 @@ func newDisableChangesCommand() *cobra.Command {
 		if err != nil {
 			return err
 		} else if len(consumers) > 0 {
-			return fmt.Errorf("consumer %q would lose its changes; remove it first with `qgraph changes consumer delete`", consumers[0].Name)
+			return fmt.Errorf("consumer %q would lose its changes; remove it first with %s", consumers[0].Name,
+				cmdline.FormatInline("changes consumer delete", consumers[0].Name))
 		}
 		return client.DisableChanges(ctx)
 	})

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/cmdline"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/session"
 	"github.com/dalmoor-freight/qgraph/internal/client/status"
@@ -202,14 +203,14 @@ func (o *clusterOperation) forgetServers(ctx context.Context, names []string) er
 			return err
 		}
 		layout := response.Layout
-		format := "forgot %s; `qgraph cluster wait` follows the rebuild of its replicas\n"
+		message := fmt.Sprintf("forgot %s; `%s` follows the rebuild of its replicas", name, cmdline.Format(o.addresses, "cluster", "wait"))
 		if server := layout.FindServerByName(name); server != nil && !layout.IsForgotten(server.Id) {
-			format = "%s is not forgotten yet, so keep its data directory. It will be once most servers and most " +
+			message = name + " is not forgotten yet, so keep its data directory. It will be once most servers and most " +
 				"replicas of each shard run, unless it runs by then, a shard needs it or a running server restarts. " +
 				"If too many machines are gone for that, " +
-				"start each lost server on any machine, with its name, an empty data directory and --join\n"
+				"start each lost server on any machine, with its name, an empty data directory and --join"
 		}
-		if _, err := fmt.Fprintf(o.output, format, name); err != nil {
+		if _, err := fmt.Fprintln(o.output, message); err != nil {
 			return err
 		}
 	}

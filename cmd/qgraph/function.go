@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/functionbuild"
+	"github.com/dalmoor-freight/qgraph/internal/base/cmdline"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/metadata"
 	"github.com/dalmoor-freight/qgraph/internal/net/transport"
@@ -68,8 +69,8 @@ func printDeployment(command *cobra.Command, importPath string, response *wire.F
 		case entry.Version >= response.Version:
 			names = append(names, entry.Name)
 		default:
-			command.PrintErrf("the package no longer registers %s; version %d stays until `qgraph function remove %[1]s`\n",
-				entry.Name, entry.Version)
+			command.PrintErrf("the package no longer registers %s; version %d stays until %s\n",
+				entry.Name, entry.Version, cmdline.FormatInline("function remove", entry.Name))
 		}
 	}
 	_, err := fmt.Fprintf(command.OutOrStdout(), "deployed version %d of %s\n", response.Version, strings.Join(names, ", "))

@@ -20,7 +20,7 @@ func main() {
 	selected, _, _ := root.Find(os.Args[1:]) // ExecuteContext reports the error
 	ctx, cancel := context.WithCancelCause(captureInterrupts(selected.CommandPath() == "qgraph server"))
 	root.SetOut(escapeIfTerminal(os.Stdout, pipeWriter{os.Stdout, cancel}))
-	root.SetErr(escapeIfTerminal(os.Stderr, os.Stderr))
+	root.SetErr(addressBinder{escapeIfTerminal(os.Stderr, os.Stderr), selected})
 	err := root.ExecuteContext(ctx)
 	if errors.Is(context.Cause(ctx), syscall.EPIPE) {
 		os.Exit(closedPipeStatus)

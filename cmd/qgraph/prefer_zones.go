@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/cmdline"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -27,6 +28,6 @@ func (o *clusterOperation) preferZones(ctx context.Context, zones []string) erro
 	if len(zones) > 0 {
 		result = "preferred zones: " + strings.Join(zones, ", ")
 	}
-	_, err := fmt.Fprintf(o.output, "%s; `qgraph cluster wait` follows the leaders' move\n", result)
+	_, err := fmt.Fprintf(o.output, "%s; `%s` follows the leaders' move\n", result, cmdline.Format(o.addresses, "cluster", "wait"))
 	return err
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/verify"
+	"github.com/dalmoor-freight/qgraph/internal/base/cmdline"
 	"github.com/dalmoor-freight/qgraph/internal/base/index"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -84,8 +85,8 @@ func newSchemaSetCommand(connection *connectionFlags) *cobra.Command {
 			err = errors.Join(err, printViolation(command.OutOrStdout(), violation))
 		}
 		if status.State == wire.SchemaState_SCHEMA_STATE_INVALID {
-			return fmt.Errorf("the schema of prefix %q is in force, but %s; `qgraph schema check` lists more than the first %d",
-				prefix, describeSchemaState(status), index.MaxListedViolations)
+			return fmt.Errorf("the schema of prefix %q is in force, but %s; %s lists more than the first %d",
+				prefix, describeSchemaState(status), cmdline.FormatInline("schema check", arguments...), index.MaxListedViolations)
 		}
 		_, printErr := fmt.Fprintf(command.OutOrStdout(), "the schema of prefix %q is in force; %s\n", prefix, describeSchemaState(status))
 		return errors.Join(err, printErr)

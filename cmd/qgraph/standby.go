@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/standby"
+	"github.com/dalmoor-freight/qgraph/internal/base/cmdline"
 	"github.com/dalmoor-freight/qgraph/internal/client/session"
 )
 
@@ -74,7 +75,8 @@ func newStandbyInitCommand(connection *connectionFlags) (*cobra.Command, func(*c
 		if err := standby.Initialize(command.Context(), target, primary, *discardsData); err != nil {
 			return err
 		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "cluster %016x is a standby of cluster %016x; keep `qgraph standby follow` running\n", target.ID, primary.ID)
+		_, err = fmt.Fprintf(command.OutOrStdout(), "cluster %016x is a standby of cluster %016x; keep `%s` running\n", target.ID, primary.ID,
+			cmdline.Format(connection.addresses, "standby", "follow"))
 		return err
 	}
 }

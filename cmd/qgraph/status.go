@@ -5,6 +5,8 @@ import (
 	"io"
 
 	"github.com/spf13/cobra"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/cmdline"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -30,7 +32,7 @@ func newStatusCommand() *cobra.Command {
 			encoder.SetIndent("", "  ")
 			return encoder.Encode(report)
 		}
-		_, err = io.WriteString(command.OutOrStdout(), report.FormatText())
+		_, err = io.WriteString(command.OutOrStdout(), cmdline.BindAddress(report.FormatText(), listConnectionArguments(command)))
 		return err
 	}
 	return command

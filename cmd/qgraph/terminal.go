@@ -32,6 +32,9 @@ func escapeIfTerminal(file *os.File, otherwise io.Writer) io.Writer {
 
 // getRawOutput returns output without its escaping, and whether it is a terminal.
 func getRawOutput(output io.Writer) (raw io.Writer, isTerminal bool) {
+	if binder, isBinder := output.(addressBinder); isBinder {
+		output = binder.output
+	}
 	if writer, isTerminal := output.(*terminalWriter); isTerminal {
 		return writer.terminal, true
 	}

@@ -21,7 +21,7 @@ import (
 
 const bootstrapPollInterval = 20 * time.Millisecond
 
-var errSuperseded = errors.New("another `qgraph init` has prepared this server for another cluster")
+var errSuperseded = errors.New("another run of the init command has prepared this server for another cluster")
 
 // prepareCluster handles AdminRequest.init. It replaces the layout of an earlier, interrupted init.
 func (s *Server) prepareCluster(layout *wire.Layout) *wire.Failure {

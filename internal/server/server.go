@@ -103,7 +103,7 @@ func Run(ctx context.Context, config Config) (err error) {
 			}
 		})
 	} else if s.isNew {
-		s.logger.Info("the data directory is empty; waiting for `qgraph init` or for a server of the cluster")
+		s.logger.Info("the data directory is empty; waiting for `qgraph init ADDRESS...` or for a server of the cluster")
 	}
 	select {
 	case <-s.adopted:

@@ -212,7 +212,7 @@ func (s *session) checkRequest(request *wire.Request, shardCount uint32) *wire.F
 			return wire.NewFailure(wire.Code_CODE_PERMISSION_DENIED, "%q may not exchange metadata: that needs a server certificate", s.principal.Name)
 		}
 	case s.instance == nil:
-		return wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "server %s has no cluster yet; run `qgraph init`", s.server.config.Name)
+		return wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "server %s has no cluster yet; run `qgraph init ADDRESS...`", s.server.config.Name)
 	case s.isBlocked():
 		return s.refuseBlockedRequest()
 	case s.instance.isRefusing.Load() && request.GetResolve() == nil:

@@ -202,8 +202,11 @@ func TestRunbookRepairsDamagedObjects(t *testing.T) {
 			return nil
 		})
 	}
-	const key = "shipment/a\\b"
-	putObject(t, client, key, "first")
+	const key, deletedKey, binaryKey = "shipment/json/a\\b", "shipment/json/deleted", "shipment/binary"
+	expectSuccess(t, "changes", "enable", "--previous-values=shipment/", address)
+	requireNoError(t, client.SetSchema(newStepContext(t), "shipment/json/", `{"type": "object", "required": ["name"]}`, qgraph.SchemaOptions{}))
+	expectSuccess(t, "index", "create", "names", "--prefix=shipment/json/", "--field=name", "--unique", address)
+	putObject(t, client, key, `{"name":"first"}`)
 	startBackground(t, exec.Command(clustertest.BuildBinary(t), "backup", "--continuous", location, address))
 	waitForArchive("first")
 	waitUntil(t, func() error { // no earlier time than the archive's first marker can be selected
@@ -211,10 +214,19 @@ func TestRunbookRepairsDamagedObjects(t *testing.T) {
 		return err
 	})
 	timeBeforeFeed := "2020-01-01T00:00:00Z"
-	putObject(t, client, key, "legitimate")
+	expectSuccess(t, "put", key, `{"name":"legitimate"}`, "--ref=truck=truck/1", address)
+	putObject(t, client, deletedKey, `{"name":"other"}`)
+	putObject(t, client, binaryKey, "\xff")
+	putObject(t, client, "shipment/empty", "")
+	putObject(t, client, "shipment/absent", "temporary")
+	expectSuccess(t, "delete", "shipment/absent", address)
 	expected := getSortedExport(t, address)
 	damageTime := time.Now().UTC().Format("2006-01-02T15:04:05.000000Z")
-	putObject(t, client, key, "damaged")
+	expectSuccess(t, "delete", deletedKey, address)
+	for _, damagedKey := range []string{binaryKey, "shipment/empty", "shipment/absent"} {
+		putObject(t, client, damagedKey, "wrong")
+	}
+	putObject(t, client, key, `{"name":"damaged"}`)
 	waitForArchive("damaged")
 
 	runbook, err := os.ReadFile("../../docs/runbook.md")

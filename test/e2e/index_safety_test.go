@@ -106,7 +106,7 @@ func TestRestorePausesExpiry(t *testing.T) {
 
 	_, stderr, err := runCommand(t, "restore", path, address)
 	requireNoError(t, err)
-	expectText(t, stderr, "its expiry is paused; `qgraph index resume-expiry events`")
+	expectText(t, stderr, "its expiry is paused; `qgraph index resume-expiry events --address ")
 	client := connectTo(t, target, 0)
 	expectToOutlastSweeps(t, client, "event/1")
 	waitForOutput(t, "0s (paused)", "index", "list", address)

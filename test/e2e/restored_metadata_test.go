@@ -49,7 +49,7 @@ func TestRestoreBringsBackRolesRevocationsRetentionAndConsumers(t *testing.T) {
 			target := startSecuredCluster(t)
 			expectSuccess(t, target.buildCommand("role", "set", "shared", "--group=target", "--monitor")...)
 			_, stderr, err := runCommand(t, target.buildCommand(arguments...)...)
-			const resetCommand = "qgraph changes consumer reset billing --after latest --prefix 'invoice/' --shared"
+			const resetCommand = "qgraph changes consumer reset billing --after latest --prefix invoice/ --shared"
 			if err != nil || !strings.Contains(stderr, resetCommand) || !strings.Contains(stderr, "role/shared") || !strings.Contains(stderr, "restored 1 objects") {
 				t.Fatalf("got %v and:\n%s\nexpected one object, and reports of the consumer and of the role that stays", err, stderr)
 			}
@@ -63,7 +63,7 @@ func TestRestoreBringsBackRolesRevocationsRetentionAndConsumers(t *testing.T) {
 			// A worker that creates its consumer at each start must not skip the unacknowledged change.
 			expectSuccess(t, target.buildCommand("changes", "consumer", "create", "billing", "--prefix=invoice/", "--shared")...)
 			expectFailure(t, "was restored from a backup", target.buildCommand("changes", "--consumer=billing", "--exec=cat")...)
-			expectSuccess(t, target.buildCommand(strings.Fields(strings.ReplaceAll(resetCommand, "'", ""))[1:]...)...)
+			expectSuccess(t, target.buildCommand(strings.Fields(resetCommand)[1:]...)...)
 			expectSuccess(t, target.buildCommand("put", "invoice/2", "new")...)
 			target.expectOutput(t, `^[^\n]*invoice/2[^\n]*\n$`, "changes", "--json")
 		})

@@ -101,7 +101,7 @@ func (a *Archive) checkInterval(ctx context.Context, files []file, earlier, next
 		for _, t := range transactions {
 			if t.Cursor > earlier.cursor && t.Cursor <= next.cursor && slices.ContainsFunc(t.Changes, affectsState) {
 				return &UnmarkedTimeError{earlier.cursor, fmt.Sprintf(
-					"the time %s is ambiguous, because the archive has commits but no time marker around it; choose an adjacent marker, or a cursor between them from `qgraph changes`:%s",
+					"the time %s is ambiguous, because the archive has commits but no time marker around it; choose an adjacent marker, or a cursor between them from the source's change feed:%s",
 					changefeed.FormatTime(asOf), formatChoices([]file{earlier, next}))}
 			}
 		}

@@ -59,7 +59,7 @@ func (a *Archive) FindPoint(ctx context.Context, selector Selector) (*Point, err
 	if err != nil {
 		return nil, err
 	} else if len(fulls) == 0 {
-		return nil, errors.New("the archive has no full backup; `qgraph backup --continuous` writes archives")
+		return nil, errors.New("the archive has no full backup; a backup with --continuous writes one")
 	}
 	p := &Point{archive: a, cursor: selector.Cursor, isSelectedByTime: !selector.Time.IsZero()}
 	var files []file

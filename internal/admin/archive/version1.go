@@ -75,7 +75,7 @@ func (r *Replay) readVersion1Functions(ctx context.Context) error {
 		if r.isSelectedByTime {
 			return fmt.Errorf("%s; --as-of %s restores its objects with the last functions archived before", message, r.cursor)
 		}
-		r.Progress.Report(fmt.Sprintf("%s; using those archived at %s, so check `qgraph function list`", message, changefeed.FormatTime(selected.finishedAt)))
+		r.Progress.Report(fmt.Sprintf("%s; using those archived at %s, so check the restored functions", message, changefeed.FormatTime(selected.finishedAt)))
 	}
 	if selected == r.full {
 		return nil

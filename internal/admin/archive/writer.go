@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/backup"
+	"github.com/dalmoor-freight/qgraph/internal/base/cmdline"
 	"github.com/dalmoor-freight/qgraph/internal/base/feedcursor"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/changefeed"
@@ -144,7 +145,7 @@ func (w *Writer) start(ctx context.Context) (lastFull file, _ error) {
 		return lastFull, fmt.Errorf("store the name of the consumer in the archive: %w", err)
 	}
 	w.publishPosition(ctx)
-	w.Report("`qgraph status` shows the lag as that of consumer " + w.GetConsumerName())
+	w.Report(cmdline.FormatInline("status") + " shows the lag as that of consumer " + w.GetConsumerName())
 	if slices.ContainsFunc(files, func(f file) bool { return f.isVersion1 }) {
 		return lastFull, w.deleteVersion1Consumer(ctx, files)
 	}
@@ -171,7 +172,7 @@ func (w *Writer) enableFeed(ctx context.Context, layout *wire.Layout) error {
 	if err := w.Session.SetChangeRetention(ctx, retention); err != nil {
 		return err
 	}
-	w.Report("enabled the change feed, which each server keeps on its disk; `qgraph changes enable` sets its limits")
+	w.Report("enabled the change feed, which each server keeps on its disk; " + cmdline.FormatInline("changes enable") + " sets its limits")
 	return nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/bulk"
+	"github.com/dalmoor-freight/qgraph/internal/base/cmdline"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/session"
@@ -38,7 +39,7 @@ func FetchSupportedLayout(ctx context.Context, connected *session.Session) (*wir
 	layout, err := fetchLayout(ctx, connected)
 	if err == nil && !layout.HasVersion(wire.Version3) {
 		err = fmt.Errorf("this command needs cluster version %d, which starts once every server runs this release; until then, use the command of the "+
-			"servers' former release. `qgraph status` shows their versions", wire.Version3)
+			"servers' former release. %s shows their versions", wire.Version3, cmdline.FormatInline("status"))
 	}
 	return layout, err
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/cmdline"
 	"github.com/dalmoor-freight/qgraph/internal/base/feedcursor"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -56,10 +57,11 @@ func (r *restorer) restoreConsumers(ctx context.Context) error {
 }
 
 // DescribeExpiredConsumers returns a message that starts with determiner, and has the commands that reset consumers.
-func DescribeExpiredConsumers(determiner string, consumers []*wire.Consumer) string {
+// addresses is as in cmdline.Format.
+func DescribeExpiredConsumers(determiner string, consumers []*wire.Consumer, addresses ...string) string {
 	message := determiner + " consumers are expired, and deliver nothing; reset each one, and then reload its data from an export:"
 	for _, consumer := range consumers {
-		message += "\n  " + formatResetCommand(consumer)
+		message += "\n  " + cmdline.Format(addresses, listResetArguments(consumer)...)
 	}
 	return message
 }
@@ -74,20 +76,19 @@ func NewExpiredConsumer(source *wire.Consumer) *wire.Consumer {
 	}
 }
 
-func formatResetCommand(consumer *wire.Consumer) string {
-	command := fmt.Sprintf("qgraph changes consumer reset %s --after latest", consumer.Name)
-	addPrefixes := func(flag string, prefixes []string) {
-		for _, prefix := range prefixes {
-			command += " " + flag + " '" + strings.ReplaceAll(prefix, "'", `'\''`) + "'"
-		}
+func listResetArguments(consumer *wire.Consumer) []string {
+	arguments := []string{"changes", "consumer", "reset", consumer.Name, "--after", feedcursor.Latest}
+	for _, prefix := range consumer.Prefixes {
+		arguments = append(arguments, "--prefix", prefix)
 	}
-	addPrefixes("--prefix", consumer.Prefixes)
-	addPrefixes("--exclude-prefix", consumer.ExcludedPrefixes)
+	for _, prefix := range consumer.ExcludedPrefixes {
+		arguments = append(arguments, "--exclude-prefix", prefix)
+	}
 	if consumer.PartitionCount > 1 {
-		command += fmt.Sprint(" --partitions ", consumer.PartitionCount)
+		arguments = append(arguments, "--partitions", fmt.Sprint(consumer.PartitionCount))
 	}
 	if consumer.IsShared {
-		command += " --shared"
+		arguments = append(arguments, "--shared")
 	}
-	return command
+	return arguments
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/atomicfile"
+	"github.com/dalmoor-freight/qgraph/internal/base/cmdline"
 	"github.com/dalmoor-freight/qgraph/internal/client/snapshot"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
@@ -53,7 +54,7 @@ func (d Destination) writeWithRestarts(ctx context.Context, progress Progress, w
 		case stream.hasOutput.Load():
 			return fmt.Errorf("%w; the output is incomplete. With a file as its output, the command restarts by itself", err)
 		case attempt == maxAttemptCount:
-			return fmt.Errorf("%w, in the last of %d attempts; see `qgraph status`", err, attempt)
+			return fmt.Errorf("%w, in the last of %d attempts; see %s", err, attempt, cmdline.FormatInline("status"))
 		}
 		progress.Report(fmt.Sprintf("%v; starting again", err))
 		select {

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"unicode/utf8"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/cmdline"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/session"
@@ -64,7 +65,7 @@ func Export(ctx context.Context, connected *session.Session, options ExportOptio
 		return withSnapshot(ctx, config, func(taken *snapshot.Snapshot) error {
 			cursor = taken.FormatCursor()
 			if skipped := taken.ListSkippedShards(); len(skipped) == taken.CountShards() {
-				return fmt.Errorf("none of the %d shards has a leader; see `qgraph status`", len(skipped))
+				return fmt.Errorf("none of the %d shards has a leader; see %s", len(skipped), cmdline.FormatInline("status"))
 			} else if len(skipped) > 0 {
 				progress.Report(fmt.Sprintf("the export is incomplete: it lacks the objects of %d of %d shards, which have no leader: %v",
 					len(skipped), taken.CountShards(), skipped))
@@ -76,7 +77,7 @@ func Export(ctx context.Context, connected *session.Session, options ExportOptio
 					return fmt.Errorf("%w: the leaders of the shards %v have damaged data", snapshot.ErrInterrupted, damaged)
 				}
 				progress.Report(fmt.Sprintf("the export is incomplete: it lacks some or all objects of %d of %d shards, whose leaders have damaged data: %v; "+
-					"if `qgraph status` shows an intact replica, another export gets the rest",
+					"if "+cmdline.FormatInline("status")+" shows an intact replica, another export gets the rest",
 					len(damaged), taken.CountShards(), damaged))
 			}
 			return err

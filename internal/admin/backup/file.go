@@ -202,7 +202,7 @@ func (r *fileReader) readHeader() error {
 	case err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF):
 		return err
 	case err != nil || !bytes.HasPrefix(header, []byte(magic)):
-		return errors.New("the file is not a qgraph backup; `qgraph import` reads JSON Lines and CSV")
+		return errors.New("the file is not a qgraph backup; the import command reads JSON Lines and CSV")
 	case version != 1 && version != formatVersion:
 		return fmt.Errorf("the backup has format version %d, and this qgraph reads the versions up to %d", version, formatVersion)
 	}

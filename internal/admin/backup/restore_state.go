@@ -19,7 +19,7 @@ const RestoreStateKey = restoreKey
 
 var (
 	systemOptions       = txn.Options{AllowSystemKeys: true}
-	errRestoreTakenOver = errors.New("another `qgraph restore` of the same backup has taken over")
+	errRestoreTakenOver = errors.New("another restore of the same backup has taken over")
 )
 
 // restoreState is the progress of a restore.

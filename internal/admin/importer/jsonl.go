@@ -105,11 +105,14 @@ func (r *reader) parseLine(text string, parsed *row) error {
 	if err != nil || !object.IsObject() {
 		return cmp.Or(err, fmt.Errorf("%#.40q is not a JSON object", text))
 	}
+	printedMemberCount := 0
 	err = visitMembers(object, func(name, value gjson.Result) error {
 		f := r.findField(name.Str)
 		f.markPresent()
 		if f.encodedName = name.Raw; f.kind == dataField && f.convert == nil {
-			parsed.addData(name.Raw, value.Raw)
+			if parsed.addData(name.Raw, value.Raw); isPrintedMember(name.Str) {
+				printedMemberCount++
+			}
 			return nil
 		}
 		return cmp.Or(checkSurrogates(name.Raw), f.checkSpelling(name.Str), parsed.setJSONField(f, value))
@@ -117,6 +120,8 @@ func (r *reader) parseLine(text string, parsed *row) error {
 	// This is how `qgraph watch --json` prints an absent object.
 	if string(parsed.data) == `,"exists":false` && r.keyName == "key" && countMembers(object) == 2 {
 		parsed.IsDeleted = true
+	} else if printedMemberCount > 0 && printedMemberCount == parsed.dataCount && r.keyName == "key" && !parsed.IsDeleted && isPrintedLine(object) {
+		return errPrintedLine
 	}
 	for _, f := range r.optionFields {
 		isNested := strings.Contains(f.name, ".") && !hasMember(object, f.name)

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/cmdline"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/session"
 	"github.com/dalmoor-freight/qgraph/internal/client/snapshot"
@@ -59,7 +60,7 @@ func (s Summary) Check() error {
 	case s.Indexes.DifferingCount > 0:
 		return fmt.Errorf("%d indexes differ from their objects; drop them and create them again", s.Indexes.DifferingCount)
 	case s.IncompleteShardCount > 0:
-		return fmt.Errorf("%d shards could not be checked completely; see `qgraph status`", s.IncompleteShardCount)
+		return fmt.Errorf("%d shards could not be checked completely; see %s", s.IncompleteShardCount, cmdline.FormatInline("status"))
 	case s.locationsError != nil:
 		return fmt.Errorf("the locations of objects could not be checked: %w", s.locationsError)
 	case s.indexesError != nil:

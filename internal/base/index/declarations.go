@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/cmdline"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -52,7 +53,8 @@ func (r Registry) CreateIndex(definition *wire.IndexDefinition, clusterVersion w
 	existing := r.findDeclared(definition.Name)
 	if existing != nil && existing.Error == "" {
 		return 0, wire.NewFailure(wire.Code_CODE_INVALID,
-			"index %q exists with another definition; replace it with `qgraph index create --replace`, drop it first, or choose another name", definition.Name)
+			"index %q exists with another definition; replace it with %s, drop it first, or choose another name",
+			definition.Name, cmdline.FormatInline("index create", definition.Name, "--replace"))
 	}
 	return r.addRecord(record, existing)
 }
@@ -188,7 +190,7 @@ func AllowsExpiry(record *wire.IndexRecord) bool {
 
 // describeDefect returns why an index from before cluster version 3 needs a replacement, or "".
 func describeDefect(record *wire.IndexRecord) string {
-	const remedy = "`qgraph index create --replace`"
+	remedy := cmdline.FormatInline("index create", record.Definition.Name, "--replace")
 	x := compileRecord(record)
 	isLoose := record.Definition.EncodingVersion < strictEncoding
 	if err := x.checkGrammar(); isLoose && err != nil {
@@ -221,7 +223,7 @@ func describeDefect(record *wire.IndexRecord) string {
 func describeWarning(record *wire.IndexRecord) string {
 	warning := describeDefect(record)
 	if record.IsExpiryPaused && record.Definition.ExpireAfterSeconds != nil && !hasAmbiguousCondition(record) {
-		paused := fmt.Sprintf("its expiry is paused; `qgraph index resume-expiry %s` deletes every object that has expired by then", record.Definition.Name)
+		paused := fmt.Sprintf("its expiry is paused; %s deletes every object that has expired by then", cmdline.FormatInline("index resume-expiry", record.Definition.Name))
 		return strings.TrimSuffix(paused+". Also, "+warning, ". Also, ")
 	}
 	return warning

@@ -5,7 +5,7 @@ const MaxAncestorCount = 16
 
 // UnfinishedRestoreMessage says why a cluster refuses applications during a restore.
 const UnfinishedRestoreMessage = "the cluster has an unfinished restore; " +
-	"wait for `qgraph restore`, or run it again with the same backup"
+	"wait for the restore command, or run it again with the same backup"
 
 // IsRestoring reports whether a restore has begun and not finished.
 func (l *Layout) IsRestoring() bool { return l.GetRestore() != nil && !l.Restore.IsFinished }

@@ -4,10 +4,11 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/cmdline"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 )
 
-const pausedMessage = "the cluster accepts no writes during a switch to its standby; if `qgraph cluster promote` was interrupted, run it again"
+const pausedMessage = "the cluster accepts no writes during a switch to its standby; if the promote command was interrupted, run it again"
 
 // IsStandby reports whether the cluster follows a primary.
 func (l *Layout) IsStandby() bool { return l.GetClusterRole().GetPairing() != nil }
@@ -32,7 +33,8 @@ func (l *Layout) DescribeRefusal() string {
 	case l.IsRestoring():
 		return UnfinishedRestoreMessage
 	case l.IsStandby():
-		return fmt.Sprintf("the cluster is a standby of cluster %016x, and serves no application until `qgraph cluster promote`", l.ClusterRole.Pairing.Primary.GetId())
+		return fmt.Sprintf("the cluster is a standby of cluster %016x, and serves no application until %s", l.ClusterRole.Pairing.Primary.GetId(),
+			cmdline.FormatInline("cluster promote"))
 	case l.IsFenced():
 		return fmt.Sprintf("the cluster is fenced, because cluster %016x has been promoted in its place", l.Fence.Id)
 	case l.IsFrozen():

@@ -68,7 +68,7 @@ func (t dialTarget) checkWelcome(address string, welcome *wire.Welcome) error {
 		(welcome.Term != 0 || t.acceptsRestoredSuccessor)
 	switch {
 	case welcome.ClusterId == 0 || welcome.ShardCount == 0:
-		return fmt.Errorf("server %s has no cluster yet; run qgraph init", address)
+		return fmt.Errorf("server %s has no cluster yet; run `qgraph init ADDRESS...`", address)
 	case welcome.IsRestoring:
 		return RefusalError(cmp.Or(welcome.Refusal, wire.UnfinishedRestoreMessage))
 	case welcome.ClusterId != t.clusterID && welcome.IsUnpromotedCopy() && slices.Contains(welcome.ListAncestors(), t.clusterID):

@@ -21,7 +21,7 @@ const (
 )
 
 // ErrNoCluster reports a server that has not been initialized and has not joined a cluster.
-var ErrNoCluster = errors.New("the server has no cluster yet; run `qgraph init`")
+var ErrNoCluster = errors.New("the server has no cluster yet; run `qgraph init ADDRESS...`")
 
 // Caller holds the credentials for admin requests. The zero value uses plain TCP.
 type Caller struct {

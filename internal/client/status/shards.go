@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/cmdline"
 	"github.com/dalmoor-freight/qgraph/internal/base/shardview"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
@@ -176,7 +177,7 @@ func (r *Report) describeRemedy(missing []missingVoter, hasLostData bool) string
 	if countMissingServers(r.layout) > 0 {
 		addSentence(isForgotten, "Too few servers remain to replace %s: add a server with `qgraph server --join`.")
 	} else {
-		addSentence(isForgotten, "Run `qgraph cluster wait` to follow the replacement of %s.")
+		addSentence(isForgotten, "Run "+cmdline.FormatInline("cluster wait")+" to follow the replacement of %s.")
 	}
 	switch {
 	case len(sentences) > 0:

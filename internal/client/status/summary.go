@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"github.com/dustin/go-humanize/english"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/cmdline"
 )
 
 // Severity rates the state of a cluster.
@@ -45,7 +47,7 @@ func (r *Report) buildSummary() Summary {
 		summary.Severity = SeverityOK
 	}
 	if len(r.listServerNames(ServerUnreachable)) > 0 {
-		summary.LastResort = "Only if a server can never be started again, even with an empty data directory, run `qgraph cluster forget ID`. " +
+		summary.LastResort = "Only if a server can never be started again, even with an empty data directory, run " + cmdline.FormatInline("cluster forget ID") + ". " +
 			"That is final: the server can never return with its data."
 	}
 	if slices.ContainsFunc(r.Servers, func(server Server) bool { return server.IsForgetDeferred }) {
@@ -140,7 +142,7 @@ func (r *Report) describeAction() string {
 	case len(partitioned) > 0:
 		return fmt.Sprintf("Repair the network to %s.", formatNames(partitioned))
 	case r.Restoring:
-		return "If `qgraph restore` was interrupted, run it again."
+		return "If the restore command was interrupted, run it again."
 	case len(r.Shards.Problems) > 0:
 		return r.Shards.Problems[0].Remedy
 	case r.Role.describeAction() != "":

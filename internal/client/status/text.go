@@ -9,6 +9,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/cmdline"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -61,7 +62,7 @@ func (r *Report) FormatText() string {
 	}
 	r.Role.writeText(&text)
 	if r.CopyOf != "" {
-		fmt.Fprintf(&text, "this is a restored copy of cluster %s; `qgraph cluster promote` moves that cluster's clients to it\n", r.CopyOf)
+		fmt.Fprintf(&text, "this is a restored copy of cluster %s; %s moves that cluster's clients to it\n", r.CopyOf, cmdline.FormatInline("cluster promote"))
 	}
 	if len(r.Loads) > 0 {
 		text.WriteString("load by principal:\n")

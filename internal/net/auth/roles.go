@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/cmdline"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -59,7 +60,7 @@ func (a *Authenticator) applyRoles(user Principal) (*Principal, error) {
 		if needsRoles {
 			return nil, errRolesUnavailable
 		}
-		return nil, fmt.Errorf("no role has a group of %q, whose groups are %q, or the token lacks the claims of its ranges; see `qgraph role`",
+		return nil, fmt.Errorf("no role has a group of %q, whose groups are %q, or the token lacks the claims of its ranges; see "+cmdline.FormatInline("role list"),
 			user.Name, user.Groups[:min(len(user.Groups), maxReportedGroupCount)])
 	}
 	return &user, nil

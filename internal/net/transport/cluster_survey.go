@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/cmdline"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -86,8 +87,8 @@ func selectCluster(answers []surveyAnswer) (uint64, error) {
 	for _, other := range answers {
 		if other.welcome == nil && cluster.IsUnpromotedCopy() && !other.isMemberOf(cluster) && !other.hasAnsweredLocally(answers) {
 			return 0, fmt.Errorf("%w: %s is in a copy of cluster %016x, which may still run at %s; "+
-				"list only the copy's servers, or run `qgraph cluster promote` on the copy if it replaces that cluster",
-				ErrUnpromotedCopy, selected.endpoint, cluster.ListAncestors()[0], other.address)
+				"list only the copy's servers, or run `%s` if the copy replaces that cluster",
+				ErrUnpromotedCopy, selected.endpoint, cluster.ListAncestors()[0], other.address, cmdline.Format([]string{selected.address}, "cluster", "promote"))
 		}
 	}
 	return cluster.ClusterId, nil

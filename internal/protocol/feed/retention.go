@@ -4,11 +4,12 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/cmdline"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
-var retentionOff = &wire.Failure{Code: wire.Code_CODE_INVALID, Message: "the cluster retains no changes; an administrator starts that with `qgraph changes enable`"}
+var retentionOff = &wire.Failure{Code: wire.Code_CODE_INVALID, Message: "the cluster retains no changes; an administrator starts that with " + cmdline.FormatInline("changes enable")}
 
 // readRetention passes to done the retention that the cluster had at an instant after the call, or nil if it had none.
 // The cluster must have version 3.
@@ -56,7 +57,7 @@ func checkExclusions(retention *wire.ChangeRetention, request *wire.ReadFeedRequ
 	switch excluded := retention.GetExcludedPrefixes(); {
 	case len(excluded) > 0 && request.IsComplete:
 		return wire.NewFailure(wire.Code_CODE_INVALID,
-			"a continuous backup or a standby needs every change, but the prefixes %q are not retained; run `qgraph changes enable` without --exclude-prefix", excluded)
+			"a continuous backup or a standby needs every change, but the prefixes %q are not retained; run "+cmdline.FormatInline("changes enable")+" without --exclude-prefix", excluded)
 	case request.Key != "" && wire.HasAnyPrefix(request.Key, excluded):
 		return wire.NewFailure(wire.Code_CODE_INVALID, "the changes of key %q are not retained, because the prefixes %q are excluded", request.Key, excluded)
 	}

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/cmdline"
 	"github.com/dalmoor-freight/qgraph/internal/base/index"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -108,10 +109,10 @@ func describeMissingIndex(query *wire.Query, catalog *index.Catalog, canRead fun
 			}
 		}
 		return fmt.Errorf("no complete index lists the references of the objects with prefix %q; create one with "+
-			"`qgraph index create referrers --field '*:ref'`", query.Prefix)
+			"%s", query.Prefix, cmdline.FormatInline("index create referrers --field *:ref"))
 	}
 	if x := catalog.FindByName(query.Index); x != nil && x.State == wire.IndexState_INDEX_STATE_BUILDING {
-		return fmt.Errorf("index %q is still being built; `qgraph index list` shows its progress", query.Index)
+		return fmt.Errorf("index %q is still being built; %s shows its progress", query.Index, cmdline.FormatInline("index list"))
 	}
 	return fmt.Errorf("index %.100q does not exist", query.Index)
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/cmdline"
 	"github.com/dalmoor-freight/qgraph/internal/base/placement"
 	"github.com/dalmoor-freight/qgraph/internal/base/shardview"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -47,7 +48,7 @@ func (c *Controller) forgetServer(ctx context.Context, name string, expectedID u
 		return nil, err
 	}
 	if expectedID != 0 && server.Id != expectedID {
-		return nil, fmt.Errorf("the request is for server %d, but the name %s belongs to server %d: check `qgraph status`, and repeat the command",
+		return nil, fmt.Errorf("the request is for server %d, but the name %s belongs to server %d: check "+cmdline.FormatInline("status")+", and repeat the command",
 			expectedID, name, server.Id)
 	}
 	if err := proposer.runBallots(ctx, server.Id); err != nil && !errors.Is(err, errDeferred) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/cmdline"
 	"github.com/dalmoor-freight/qgraph/internal/base/placement"
 	"github.com/dalmoor-freight/qgraph/internal/base/shardview"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -106,7 +107,7 @@ func (p *forgetProposer) runBallots(ctx context.Context, id uint32) error {
 		}
 		p.Runtime.Sleep(ctx, time.Duration(p.Runtime.DrawRandom()%uint64(maxForgetBackoff)))
 	}
-	return fmt.Errorf("%w, because the servers have not agreed in time; `qgraph status` shows whether they do later",
+	return fmt.Errorf("%w, because the servers have not agreed in time; "+cmdline.FormatInline("status")+" shows whether they do later",
 		ErrUnavailable)
 }
 

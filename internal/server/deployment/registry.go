@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/cmdline"
 	"github.com/dalmoor-freight/qgraph/internal/base/funcabi"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/functionstore"
@@ -180,7 +181,7 @@ func findEntry(entries []*wire.FunctionEntry, name string) *wire.FunctionEntry {
 }
 
 func describeUnknownFunction(name string) string {
-	return fmt.Sprintf("no function %.140q is deployed; see `qgraph function list`", name)
+	return fmt.Sprintf("no function %.140q is deployed; see %s", name, cmdline.FormatInline("function list"))
 }
 
 // waitForAnnouncedVersion returns once the server has the newest metadata that it has heard of. All calls together wait

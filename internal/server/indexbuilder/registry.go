@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/cmdline"
 	"github.com/dalmoor-freight/qgraph/internal/base/index"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
@@ -73,7 +74,7 @@ func (b Builder) WaitForWarnings(ctx context.Context, previous map[string]string
 		warnings = map[string]string{}
 		for _, status := range registry.ListStatuses(b.ShardCount) {
 			if status.Error != "" { // it names keys, which only the list restricts to their readers
-				status.Warning = "a build has failed; `qgraph index list` has the cause"
+				status.Warning = "a build has failed; " + cmdline.FormatInline("index list") + " has the cause"
 			}
 			if name := status.Definition.Name; status.Warning != "" && warnings[name] == "" {
 				warnings[name] = status.Warning
