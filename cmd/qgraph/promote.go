@@ -9,8 +9,8 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/standby"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
-	"github.com/dalmoor-freight/qgraph/internal/client/changefeed"
 	"github.com/dalmoor-freight/qgraph/internal/client/session"
+	"github.com/dalmoor-freight/qgraph/internal/client/status"
 )
 
 func newPromoteCommand() (*cobra.Command, func(*clusterOperation, context.Context, []string) error) {
@@ -66,15 +66,11 @@ func (o *clusterOperation) promoteStandby(ctx context.Context, options standby.P
 
 func describeSuccession(last *wire.Succession) string {
 	switch {
-	case last.GetLastCursor() == "":
+	case last.GetFormer() == nil:
 		return ""
 	case last.FirstCursor != "":
 		return fmt.Sprintf("it has every transaction of cluster %016x; that cluster's feed ends at cursor %s, and this one's starts at %s\n",
 			last.Former.Id, last.LastCursor, last.FirstCursor)
 	}
-	text := fmt.Sprintf("it lacks the transactions of cluster %016x after cursor %s", last.Former.Id, last.LastCursor)
-	if last.CurrentAtMs != 0 {
-		text += "; none of those was acknowledged before " + changefeed.FormatTime(time.UnixMilli(last.CurrentAtMs))
-	}
-	return text + "\n"
+	return "it lacks " + status.SummarizeSuccession(last).DescribeLoss() + "\n"
 }

@@ -66,6 +66,20 @@ func (a *Applier) Recover(ctx context.Context) (cursor string, _ error) {
 	return a.writeQueued(ctx)
 }
 
+// BeginDirectWrites is Recover for a caller that writes objects itself. A transaction that calls check cannot commit after the
+// next Recover of any Applier, however late it reaches a server.
+func (a *Applier) BeginDirectWrites(ctx context.Context) (check func(*txn.Tx) error, _ error) {
+	if _, err := a.Recover(ctx); err != nil {
+		return nil, err
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.state == nil {
+		return nil, errNeedsRecovery
+	}
+	return a.state.checkCurrent, nil
+}
+
 func (a *Applier) loadBacklog(ctx context.Context) (err error) {
 	a.mutex.Lock()
 	defer a.unlockAfter(&err)

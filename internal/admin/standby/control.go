@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/cmdline"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
@@ -14,7 +15,7 @@ const controlKey = keyspace.StandbyPrefix + "control"
 
 var (
 	errTakenOver = errors.New("another process has taken over the standby")
-	errSealed    = errors.New("a promotion of the standby has begun; if `qgraph cluster promote` was interrupted, run it again")
+	errSealed    = errors.New("a promotion of the standby has begun, so it follows no longer; " + cmdline.FormatInline("status") + " has the next step")
 )
 
 // phase only advances within a pairing.
@@ -115,13 +116,9 @@ func (s controlStore) fetchState(ctx context.Context) (stored control, progress 
 // takeOver makes this process the owner, in a transaction with edit, and returns the result. That reads the layout, so it
 // commits only while the cluster is a standby with s.pairing (R2).
 func (s controlStore) takeOver(ctx context.Context, edit func(*txn.Tx, *control) error) (stored control, err error) {
-	sessionServer, err := s.GetSessionServer(ctx)
-	if err != nil {
-		return stored, err
-	}
-	err = s.runTransaction(ctx, func(tx *txn.Tx) (err error) {
-		if err := s.checkPairing(tx, keyspace.FindLayoutKey(sessionServer.ShardCount)); err != nil {
-			return err
+	err = s.runWithRole(ctx, func(tx *txn.Tx, role *wire.ClusterRole) (err error) {
+		if role.GetPairing().GetId() != s.pairing.Id {
+			return errRoleOutdated
 		}
 		switch stored, err = readControl(tx); {
 		case err != nil:
@@ -138,16 +135,23 @@ func (s controlStore) takeOver(ctx context.Context, edit func(*txn.Tx, *control)
 	return stored, err
 }
 
-func (s controlStore) checkPairing(tx *txn.Tx, layoutKey string) error {
-	layout := new(wire.Layout)
-	value, err := readValue(tx, layoutKey)
-	if err == nil {
-		err = wire.Decode(value, layout)
-	}
-	if err == nil && layout.ClusterRole.GetPairing().GetId() != s.pairing.Id {
-		err = errRoleOutdated
-	}
-	return err
+// runWithRole runs function in a transaction that commits only while the cluster has role.
+func (c *Cluster) runWithRole(ctx context.Context, function func(tx *txn.Tx, role *wire.ClusterRole) error) error {
+	return c.runTransaction(ctx, func(tx *txn.Tx) error {
+		sessionServer, err := c.GetSessionServer(ctx)
+		if err != nil {
+			return err
+		}
+		layout := new(wire.Layout)
+		value, err := readValue(tx, keyspace.FindLayoutKey(sessionServer.ShardCount))
+		if err == nil {
+			err = wire.Decode(value, layout)
+		}
+		if err != nil {
+			return err
+		}
+		return function(tx, layout.ClusterRole)
+	})
 }
 
 func (s controlStore) readOwnControl(tx *txn.Tx) (control, error) {

@@ -5,13 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/backup"
+	"github.com/dalmoor-freight/qgraph/internal/base/cmdline"
 	"github.com/dalmoor-freight/qgraph/internal/base/index"
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
+
+var errLossNotAccepted = errors.New("a promotion with --accept-loss has sealed the standby, so it lacks all that its primary has committed since; " +
+	"if the primary serves, " + cmdline.FormatInline("standby init --discard-data --primary PRIMARY") + " seeds this cluster again; only if it is lost, add --accept-loss")
 
 // PromotionOptions say what a promotion may give up.
 type PromotionOptions struct {
@@ -41,9 +47,7 @@ func Promote(ctx context.Context, target *Cluster, options PromotionOptions) (*w
 	case layout.IsFenced() && !options.AcceptsLoss:
 		return nil, fmt.Errorf("%s; only if that cluster is lost, add --accept-loss, which gives up all that it has committed", layout.DescribeRefusal())
 	case layout.IsFenced():
-		return target.changeRole(ctx, layout, func(change *wire.ClusterRoleChange) {
-			makePrimary(layout, change.Role, computeNextTerm(layout, 0, options.StartedAt), &wire.Succession{Former: layout.Fence})
-		})
+		return promoteFenced(ctx, target, layout, options)
 	case layout.IsFrozen():
 		options.Report("cancelling the switch to the standby")
 		return target.changeRole(ctx, layout, func(change *wire.ClusterRoleChange) { change.Role.IsPaused = false })
@@ -72,6 +76,33 @@ func makePrimary(layout *wire.Layout, role *wire.ClusterRole, term uint64, succe
 	role.Term, role.IsPaused, role.Pairing, role.Succession = term, false, nil, succession
 }
 
+// promoteFenced first expires the consumers, which may have moved to the successor and processed transactions that are now lost.
+func promoteFenced(ctx context.Context, target *Cluster, layout *wire.Layout, options PromotionOptions) (*wire.Layout, error) {
+	var expired []*wire.Consumer
+	err := target.runWithRole(ctx, func(tx *txn.Tx, role *wire.ClusterRole) (err error) {
+		if role.GetChangeCount() != layout.ClusterRole.GetChangeCount() {
+			return errRoleOutdated
+		}
+		expired, err = expireOwnConsumers(tx)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	reportExpiredConsumers(options.Report, expired)
+	return checkServing(target.changeRole(ctx, layout, func(change *wire.ClusterRoleChange) {
+		makePrimary(layout, change.Role, computeNextTerm(layout, 0, options.StartedAt), &wire.Succession{Former: layout.Fence})
+	}))
+}
+
+// checkServing takes the result of a promotion's change of the role.
+func checkServing(layout *wire.Layout, err error) (*wire.Layout, error) {
+	if err == nil && layout.IsFenced() {
+		return nil, fmt.Errorf("another promotion has overtaken this one: %s", layout.DescribeRefusal())
+	}
+	return layout, err
+}
+
 func promoteStandby(ctx context.Context, target *Cluster, layout *wire.Layout, options PromotionOptions) (*wire.Layout, error) {
 	store := controlStore{Cluster: target, pairing: layout.ClusterRole.Pairing, owner: target.DrawRandom() | 1}
 	stored, _, err := store.fetchState(ctx)
@@ -86,6 +117,8 @@ func promoteStandby(ctx context.Context, target *Cluster, layout *wire.Layout, o
 		confirmed, err = (&plannedSwitch{store: store, layout: layout, options: options}).run(ctx)
 	case stored.Promotion.IsLossless:
 		confirmed, err = stored.Handover, store.confirmHandover(ctx, stored.Handover)
+	default:
+		return nil, errLossNotAccepted
 	}
 	if err == nil && confirmed != nil {
 		err = store.checkHandover(ctx, confirmed)
@@ -104,7 +137,7 @@ func promoteStandby(ctx context.Context, target *Cluster, layout *wire.Layout, o
 
 // openStandby makes the prepared standby with layout a primary.
 func (c *Cluster) openStandby(ctx context.Context, layout *wire.Layout, stored control, startedAt time.Time) (*wire.Layout, error) {
-	layout, err := c.changePairedRole(ctx, layout, func(current *wire.Layout, role *wire.ClusterRole) {
+	return checkServing(c.changePairedRole(ctx, layout, func(current *wire.Layout, role *wire.ClusterRole) {
 		succession := &wire.Succession{Former: role.Pairing.Primary, LastCursor: stored.Promotion.LastCursor, CurrentAtMs: stored.Promotion.CurrentAtMs}
 		term := computeNextTerm(current, succession.Former.Term, startedAt)
 		if stored.Promotion.IsLossless {
@@ -114,11 +147,7 @@ func (c *Cluster) openStandby(ctx context.Context, layout *wire.Layout, stored c
 			term = max(term, stored.Handover.FenceTerm+1)
 		}
 		makePrimary(current, role, term, succession)
-	})
-	if err == nil && layout.IsFenced() {
-		return nil, fmt.Errorf("another promotion has overtaken this one: %s", layout.DescribeRefusal())
-	}
-	return layout, err
+	}))
 }
 
 // confirmHandover asks the primary of an interrupted switch for its term, because the fence of a later promotion may not have arrived.
@@ -128,15 +157,18 @@ func (s controlStore) confirmHandover(ctx context.Context, found *handover) erro
 		return err
 	}
 	defer primary.Close()
-	if layout.ClusterRole.GetTerm() > found.FenceTerm {
-		return newOutdatedHandoverError(primary.ID)
-	}
-	return nil
+	return checkLatestPromotion(found, layout.DescribeAsRemote(), layout)
 }
 
-func newOutdatedHandoverError(primaryID uint64) error {
-	return fmt.Errorf("cluster %016x has been promoted again since the switch fenced it, so this cluster may lack its commits; "+
-		"`qgraph standby init --discard-data` seeds this one again; only if that cluster is lost, add --accept-loss", primaryID)
+// checkLatestPromotion fails if known, or the fence or the primary in layout, has been promoted after the fence of found.
+func checkLatestPromotion(found *handover, known *wire.RemoteCluster, layout *wire.Layout) error {
+	latest := wire.SelectHigherFence(known, wire.SelectHigherFence(layout.ClusterRole.GetPairing().GetPrimary(), layout.Fence))
+	if latest.GetTerm() <= found.FenceTerm {
+		return nil
+	}
+	return fmt.Errorf("cluster %016x has been promoted again since the switch fenced the primary, so this cluster may lack its commits; "+
+		"%s seeds this one again; only if that cluster is lost, add --accept-loss",
+		latest.Id, cmdline.FormatInline("standby init --discard-data --primary", strings.Join(latest.Addresses, ",")))
 }
 
 // checkHandover refuses a lossless promotion if the standby knows of a promotion that has followed the fence of confirmed.
@@ -145,10 +177,7 @@ func (s controlStore) checkHandover(ctx context.Context, confirmed *handover) er
 	if err != nil {
 		return err
 	}
-	if latest := wire.SelectHigherFence(layout.ClusterRole.GetPairing().GetPrimary(), layout.Fence); latest.GetTerm() > confirmed.FenceTerm {
-		return newOutdatedHandoverError(latest.Id)
-	}
-	return nil
+	return checkLatestPromotion(confirmed, nil, layout)
 }
 
 // sealStandby ends the following. confirmed is the handover whose fence the caller has confirmed. If it is nil, the promotion
@@ -168,14 +197,18 @@ func (s controlStore) sealStandby(ctx context.Context, confirmed *handover, repo
 	var expired []*wire.Consumer
 	stored, err = s.takeOver(ctx, func(tx *txn.Tx, stored *control) (err error) {
 		switch expired = nil; {
+		case confirmed != nil && confirmed.PauseCount != stored.Handover.PauseCount: // the later pause may end without a fence
+			return errRoleOutdated
 		case stored.Phase != phaseSealed:
-			return sealControl(tx, stored, confirmed)
+			stored.Phase, stored.Promotion = phaseSealed, &promotion{IsLossless: confirmed != nil}
+		case confirmed != nil && !stored.Promotion.IsLossless:
+			return errLossNotAccepted
 		case confirmed == nil && stored.Promotion.IsLossless:
 			if stored.Promotion.IsLossless = false; stored.Promotion.FirstCursor != "" {
 				expired, err = adoptConsumers(tx, nil, "")
 			}
 		}
-		return err
+		return errors.Join(err, sealProgress(tx, stored))
 	})
 	if err == nil {
 		reportExpiredConsumers(report, expired)
@@ -183,15 +216,18 @@ func (s controlStore) sealStandby(ctx context.Context, confirmed *handover, repo
 	return stored, err
 }
 
-func sealControl(tx *txn.Tx, stored *control, confirmed *handover) error {
-	if confirmed != nil && confirmed.PauseCount != stored.Handover.PauseCount { // the later pause may end without a fence
-		return errRoleOutdated
-	}
+// sealProgress shows the seal in the status, and copies the standby's last time to stored.
+func sealProgress(tx *txn.Tx, stored *control) error {
 	progress, err := readProgress(tx)
-	if stored.Phase, stored.Promotion = phaseSealed, (&promotion{IsLossless: confirmed != nil}); progress.GetPairingId() == stored.PairingID {
-		stored.Promotion.CurrentAtMs = progress.CurrentAtMs
+	if err != nil {
+		return err
+	} else if progress.PairingId != stored.PairingID {
+		progress = &wire.StandbyProgress{PairingId: stored.PairingID, UpdateCount: progress.UpdateCount}
 	}
-	return err
+	stored.Promotion.CurrentAtMs = progress.CurrentAtMs
+	progress.UpdateCount, progress.Error = progress.UpdateCount+1, ""
+	progress.IsSealed, progress.AcceptsLoss = true, !stored.Promotion.IsLossless
+	return tx.Put(keyspace.StandbyProgressKey, wire.Encode(progress))
 }
 
 func reportExpiredConsumers(report func(string), expired []*wire.Consumer) {

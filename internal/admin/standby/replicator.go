@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -128,13 +129,10 @@ func (r *replicator) finishStart(ctx context.Context, applier *changeset.Applier
 		return recoveredCursor, err
 	}
 	cursor := r.store.pairing.FirstCursor
-	if cursor != "" {
-		err = r.store.shadowOwnSettings(ctx)
-	} else {
+	if cursor == "" {
 		r.report(fmt.Sprintf("seeding cluster %016x with the objects of cluster %016x", r.store.ID, r.primary.ID))
-		cursor, err = r.seedStandby(ctx)
-	}
-	if err == nil {
+		cursor, err = r.seedStandby(ctx, applier)
+	} else if err = r.store.shadowOwnSettings(ctx); err == nil {
 		err = applier.Apply(ctx, changeset.NewSet(), cursor)
 	}
 	if err != nil {
@@ -249,6 +247,10 @@ func (r *replicator) updatePairing(ctx context.Context) error {
 	}
 	if primaryLayout.IsStandby() || primaryLayout.IsRestoring() {
 		return fmt.Errorf("cluster %016x is no primary: %s", r.primary.ID, primaryLayout.DescribeRefusal())
+	}
+	// A former primary has what its successor had at the switch.
+	if last := primaryLayout.ClusterRole.GetSuccession(); last.GetFirstCursor() != "" && last.FirstCursor == r.store.pairing.FirstCursor {
+		r.progress.update(func(p *wire.StandbyProgress) { p.CurrentAtMs = cmp.Or(p.CurrentAtMs, last.CurrentAtMs) })
 	}
 	return r.store.storePrimary(ctx, layout, primaryLayout.DescribeAsRemote())
 }

@@ -144,3 +144,18 @@ func adoptConsumers(tx *txn.Tx, completeNames []string, cursor string) (expired 
 	}
 	return expired, replaceConsumers(tx, adopted)
 }
+
+// expireOwnConsumers returns the consumers that it has expired. Those of backups and standbys read only this cluster, and continue.
+func expireOwnConsumers(tx *txn.Tx) (expired []*wire.Consumer, _ error) {
+	table, err := readConsumerTable(tx, keyspace.ConsumerTableKey)
+	if err != nil {
+		return nil, err
+	}
+	for index, consumer := range table.Consumers {
+		if !consumer.IsBackup {
+			table.Consumers[index] = backup.NewExpiredConsumer(consumer)
+			expired = append(expired, table.Consumers[index])
+		}
+	}
+	return expired, replaceConsumers(tx, table.Consumers)
+}

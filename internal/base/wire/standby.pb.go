@@ -408,7 +408,9 @@ type StandbyProgress struct {
 	// Unix time on the follower's clock. The standby has, or is being seeded with, every commit that was acknowledged before.
 	CurrentAtMs       int64  `protobuf:"varint,4,opt,name=current_at_ms,json=currentAtMs,proto3" json:"current_at_ms,omitempty"`
 	SeededObjectCount uint64 `protobuf:"varint,5,opt,name=seeded_object_count,json=seededObjectCount,proto3" json:"seeded_object_count,omitempty"`
-	Error             string `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"` // why the follower's last step has failed
+	Error             string `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`                                 // why the follower's last step has failed
+	IsSealed          bool   `protobuf:"varint,7,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`          // a promotion has begun, so the standby applies no further change
+	AcceptsLoss       bool   `protobuf:"varint,8,opt,name=accepts_loss,json=acceptsLoss,proto3" json:"accepts_loss,omitempty"` // that promotion is an unplanned one
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -485,6 +487,20 @@ func (x *StandbyProgress) GetError() string {
 	return ""
 }
 
+func (x *StandbyProgress) GetIsSealed() bool {
+	if x != nil {
+		return x.IsSealed
+	}
+	return false
+}
+
+func (x *StandbyProgress) GetAcceptsLoss() bool {
+	if x != nil {
+		return x.AcceptsLoss
+	}
+	return false
+}
+
 var File_qgraph_wire_v1_standby_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_standby_proto_rawDesc = "" +
@@ -523,7 +539,7 @@ const file_qgraph_wire_v1_standby_proto_rawDesc = "" +
 	"\x10earlier_unfenced\x18\x06 \x03(\v2\x1d.qgraph.wire.v1.RemoteClusterR\x0fearlierUnfenced\"y\n" +
 	"\x11ClusterRoleChange\x12/\n" +
 	"\x04role\x18\x01 \x01(\v2\x1b.qgraph.wire.v1.ClusterRoleR\x04role\x123\n" +
-	"\x05fence\x18\x02 \x01(\v2\x1d.qgraph.wire.v1.RemoteClusterR\x05fence\"\xd5\x01\n" +
+	"\x05fence\x18\x02 \x01(\v2\x1d.qgraph.wire.v1.RemoteClusterR\x05fence\"\x95\x02\n" +
 	"\x0fStandbyProgress\x12\x1d\n" +
 	"\n" +
 	"pairing_id\x18\x01 \x01(\x04R\tpairingId\x12!\n" +
@@ -531,7 +547,9 @@ const file_qgraph_wire_v1_standby_proto_rawDesc = "" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\"\n" +
 	"\rcurrent_at_ms\x18\x04 \x01(\x03R\vcurrentAtMs\x12.\n" +
 	"\x13seeded_object_count\x18\x05 \x01(\x04R\x11seededObjectCount\x12\x14\n" +
-	"\x05error\x18\x06 \x01(\tR\x05errorB6Z4github.com/dalmoor-freight/qgraph/internal/base/wireb\x06proto3"
+	"\x05error\x18\x06 \x01(\tR\x05error\x12\x1b\n" +
+	"\tis_sealed\x18\a \x01(\bR\bisSealed\x12!\n" +
+	"\faccepts_loss\x18\b \x01(\bR\vacceptsLossB6Z4github.com/dalmoor-freight/qgraph/internal/base/wireb\x06proto3"
 
 var (
 	file_qgraph_wire_v1_standby_proto_rawDescOnce sync.Once

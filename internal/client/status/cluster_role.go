@@ -5,7 +5,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/cmdline"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/changefeed"
 )
 
 // RoleName is what a cluster does for applications.
@@ -28,7 +30,10 @@ type ClusterRole struct {
 	Term uint64   `json:"term"`
 	// PrimaryID is the cluster that a standby follows, or that has replaced a fenced one.
 	PrimaryID string `json:"primary_id,omitempty"`
-	// Standby is nil unless the cluster is one, and a server reports its progress.
+	// IsSealed is set while a promotion of a standby is unfinished, and AcceptsLoss if that is an unplanned one.
+	IsSealed    bool `json:"is_sealed,omitempty"`
+	AcceptsLoss bool `json:"accepts_loss,omitempty"`
+	// Standby is nil unless the cluster is one, and a server reports its lag or its seeding.
 	Standby *StandbyProgress `json:"standby,omitempty"`
 	Former  *FormerPrimary   `json:"former_primary,omitempty"`
 	// UnfencedIDs are the replaced clusters that have not confirmed their fence, Former included.
@@ -59,17 +64,14 @@ func summarizeRole(layout *wire.Layout, answers map[uint32]Answer) ClusterRole {
 	switch {
 	case layout.IsStandby():
 		role.Name, role.PrimaryID = RoleStandby, fmt.Sprintf("%016x", layout.ClusterRole.Pairing.Primary.GetId())
-		role.Standby = summarizeProgress(answers)
+		role.addProgress(answers)
 	case layout.IsFenced():
 		role.Name, role.PrimaryID = RoleFenced, fmt.Sprintf("%016x", layout.Fence.Id)
 	case layout.IsFrozen():
 		role.Name = RolePaused
 	}
 	if last := layout.ClusterRole.GetSuccession(); last.GetFormer() != nil {
-		role.Former = &FormerPrimary{ID: fmt.Sprintf("%016x", last.Former.Id), IsFenced: last.IsFenced, IsLossless: last.FirstCursor != "", LastCursor: last.LastCursor}
-		if last.CurrentAtMs != 0 {
-			role.Former.CurrentAt = time.UnixMilli(last.CurrentAtMs).UTC()
-		}
+		role.Former = SummarizeSuccession(last)
 	}
 	for _, cluster := range layout.ClusterRole.GetSuccession().ListUnfenced() {
 		role.UnfencedIDs = append(role.UnfencedIDs, fmt.Sprintf("%016x", cluster.Id))
@@ -77,8 +79,17 @@ func summarizeRole(layout *wire.Layout, answers map[uint32]Answer) ClusterRole {
 	return role
 }
 
-// summarizeProgress takes the newest report, because a deposed leader may have one too.
-func summarizeProgress(answers map[uint32]Answer) *StandbyProgress {
+// SummarizeSuccession returns the former primary of last.
+func SummarizeSuccession(last *wire.Succession) *FormerPrimary {
+	former := &FormerPrimary{ID: fmt.Sprintf("%016x", last.Former.Id), IsFenced: last.IsFenced, IsLossless: last.FirstCursor != "", LastCursor: last.LastCursor}
+	if last.CurrentAtMs != 0 {
+		former.CurrentAt = time.UnixMilli(last.CurrentAtMs).UTC()
+	}
+	return former
+}
+
+// addProgress takes the newest report, because a deposed leader may have one too.
+func (r *ClusterRole) addProgress(answers map[uint32]Answer) {
 	var newest *wire.NodeStatus
 	for _, answer := range answers {
 		if answer.Status.GetStandbyProgress().GetUpdateCount() > newest.GetStandbyProgress().GetUpdateCount() {
@@ -86,10 +97,12 @@ func summarizeProgress(answers map[uint32]Answer) *StandbyProgress {
 		}
 	}
 	if newest == nil {
-		return nil
+		return
 	}
 	progress := newest.StandbyProgress
-	return &StandbyProgress{float64(newest.Gauges[wire.StandbyLagGauge]) / 1000, progress.Cursor, progress.SeededObjectCount, progress.Error}
+	if r.IsSealed, r.AcceptsLoss = progress.IsSealed, progress.AcceptsLoss; progress.Cursor == "" || progress.CurrentAtMs != 0 {
+		r.Standby = &StandbyProgress{float64(newest.Gauges[wire.StandbyLagGauge]) / 1000, progress.Cursor, progress.SeededObjectCount, progress.Error}
+	}
 }
 
 func (r ClusterRole) describeBriefly() string {
@@ -98,6 +111,8 @@ func (r ClusterRole) describeBriefly() string {
 		return "writes are refused during a switch to the standby"
 	case r.Name == RoleFenced:
 		return "the cluster is fenced, because cluster " + r.PrimaryID + " has replaced it"
+	case r.IsSealed:
+		return "the cluster is a standby that an unfinished promotion has sealed, and no longer follows cluster " + r.PrimaryID
 	case r.Standby == nil:
 		return "the cluster is a standby of cluster " + r.PrimaryID + ", with an unknown lag"
 	case r.Standby.Cursor == "":
@@ -112,6 +127,11 @@ func (r ClusterRole) describeAction() string {
 		return "If `qgraph cluster promote` was interrupted, run it again on the standby to finish the switch, or on this cluster to cancel it."
 	case r.Name == RoleFenced:
 		return "After a planned switch, `qgraph standby follow` makes it the standby. Otherwise run `qgraph standby init --discard-data` first."
+	case r.AcceptsLoss:
+		return "If the primary is lost, " + cmdline.FormatInline("cluster promote --accept-loss") + " finishes the promotion. Otherwise " +
+			cmdline.FormatInline("standby init --discard-data --primary PRIMARY") + " seeds this cluster again."
+	case r.IsSealed:
+		return "If the switch was interrupted, " + cmdline.FormatInline("cluster promote") + " finishes it."
 	case r.Name == RoleStandby && (r.Standby == nil || r.Standby.Cursor != "" && r.Standby.LagSeconds > maxNormalLagSeconds):
 		return "Check that `qgraph standby follow` runs, and reaches the primary."
 	}
@@ -131,8 +151,19 @@ func (r ClusterRole) writeText(text *strings.Builder) {
 	for _, id := range r.UnfencedIDs {
 		fmt.Fprintf(text, "warning: the former primary %s is not fenced yet, so a client that reaches it may commit there\n", id)
 	}
-	if r.Name == RolePrimary && !r.Former.IsLossless && r.Former.LastCursor != "" {
-		fmt.Fprintf(text, "promoted without the transactions of cluster %s after cursor %s; none of those was acknowledged before %s\n",
-			r.Former.ID, r.Former.LastCursor, r.Former.CurrentAt.Format(time.RFC3339Nano))
+	if r.Name == RolePrimary && !r.Former.IsLossless {
+		fmt.Fprintf(text, "promoted without %s\n", r.Former.DescribeLoss())
 	}
+}
+
+// DescribeLoss returns a phrase for the transactions that the promotion has given up.
+func (f *FormerPrimary) DescribeLoss() string {
+	text := "the transactions of cluster " + f.ID + " after cursor " + f.LastCursor
+	if f.LastCursor == "" {
+		text = "the transactions that cluster " + f.ID + " has committed since its own promotion"
+	}
+	if !f.CurrentAt.IsZero() {
+		text += "; none of those was acknowledged before " + changefeed.FormatTime(f.CurrentAt)
+	}
+	return text
 }
