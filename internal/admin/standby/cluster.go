@@ -8,10 +8,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/backup"
 	"github.com/dalmoor-freight/qgraph/internal/admin/bulk"
+	"github.com/dalmoor-freight/qgraph/internal/base/cmdline"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/changefeed"
 	"github.com/dalmoor-freight/qgraph/internal/client/session"
@@ -61,6 +63,16 @@ func (c *Cluster) connectRemote(ctx context.Context, remote *wire.RemoteCluster)
 		return nil, nil, err
 	}
 	return other, layout, nil
+}
+
+// formatCommand returns a qgraph command for this cluster, in backticks.
+func (c *Cluster) formatCommand(arguments ...string) string {
+	return "`" + cmdline.Format(c.config.Addresses, arguments...) + "`"
+}
+
+// formatSeedCommand returns the command that makes this cluster a standby of primary again.
+func (c *Cluster) formatSeedCommand(primary *wire.RemoteCluster) string {
+	return c.formatCommand("standby", "init", "--discard-data", "--primary", strings.Join(primary.Addresses, ","))
 }
 
 func (c *Cluster) getFeed() changefeed.Client { return changefeed.Client{Runtime: c.Session} }

@@ -8,13 +8,15 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/cmdline"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
 // takeoverTimeout is how long a follower waits for a heartbeat of another owner.
 const takeoverTimeout = 3 * time.Second
 
-var errUnpaired = errors.New("the cluster is no standby, and has never been promoted or fenced; name the standby with --address, and run `qgraph standby init` first")
+var errUnpaired = errors.New("the cluster is no standby, and has never been promoted or fenced; name the standby with --address, and first run " +
+	cmdline.FormatInline("standby init --primary PRIMARY"))
 
 // follower is the state of Follow.
 type follower struct {
@@ -84,8 +86,8 @@ func (f follower) followPairing(ctx context.Context) error {
 		}
 	}
 	if targetLayout.ClusterRole.GetPairing().GetPrimary().GetId() != primaryLayout.ClusterId {
-		return fmt.Errorf("cluster %016x is no standby of cluster %016x; after an unplanned promotion, `qgraph standby init --discard-data` makes it one",
-			target.ID, primaryLayout.ClusterId)
+		return fmt.Errorf("cluster %016x is no standby of cluster %016x; after an unplanned promotion, %s makes it one",
+			target.ID, primaryLayout.ClusterId, target.formatSeedCommand(primaryLayout.DescribeAsRemote()))
 	}
 	return f.replicateTo(ctx, target, targetLayout)
 }

@@ -5,19 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/backup"
-	"github.com/dalmoor-freight/qgraph/internal/base/cmdline"
 	"github.com/dalmoor-freight/qgraph/internal/base/index"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
 
-var errLossNotAccepted = errors.New("a promotion with --accept-loss has sealed the standby, so it lacks all that its primary has committed since; " +
-	"if the primary serves, " + cmdline.FormatInline("standby init --discard-data --primary PRIMARY") + " seeds this cluster again; only if it is lost, add --accept-loss")
+var errLossNotAccepted = errors.New("a promotion with --accept-loss has sealed the standby, so it lacks all that its primary has committed since")
 
 // PromotionOptions say what a promotion may give up.
 type PromotionOptions struct {
@@ -89,7 +86,7 @@ func promoteFenced(ctx context.Context, target *Cluster, layout *wire.Layout, op
 	if err != nil {
 		return nil, err
 	}
-	reportExpiredConsumers(options.Report, expired)
+	target.reportExpiredConsumers(options.Report, expired)
 	return checkServing(target.changeRole(ctx, layout, func(change *wire.ClusterRoleChange) {
 		makePrimary(layout, change.Role, computeNextTerm(layout, 0, options.StartedAt), &wire.Succession{Former: layout.Fence})
 	}))
@@ -111,14 +108,14 @@ func promoteStandby(ctx context.Context, target *Cluster, layout *wire.Layout, o
 	case err != nil:
 		return nil, err
 	case stored.Phase != phaseFollowing && stored.Phase != phaseSealed && store.pairing.FirstCursor == "":
-		return nil, errors.New("the standby is not seeded yet, so it holds no state of its primary; `qgraph standby follow` seeds it")
+		return nil, fmt.Errorf("the standby is not seeded yet, so it holds no state of its primary; %s seeds it", target.formatCommand("standby", "follow"))
 	case options.AcceptsLoss:
 	case stored.Phase != phaseSealed:
 		confirmed, err = (&plannedSwitch{store: store, layout: layout, options: options}).run(ctx)
 	case stored.Promotion.IsLossless:
 		confirmed, err = stored.Handover, store.confirmHandover(ctx, stored.Handover)
 	default:
-		return nil, errLossNotAccepted
+		return nil, store.newUnacceptedLossError()
 	}
 	if err == nil && confirmed != nil {
 		err = store.checkHandover(ctx, confirmed)
@@ -133,6 +130,11 @@ func promoteStandby(ctx context.Context, target *Cluster, layout *wire.Layout, o
 		return nil, err
 	}
 	return target.openStandby(ctx, layout, stored, options.StartedAt)
+}
+
+func (s controlStore) newUnacceptedLossError() error {
+	return fmt.Errorf("%w; if the primary serves, %s seeds this cluster again; only if it is lost, add --accept-loss",
+		errLossNotAccepted, s.formatSeedCommand(s.pairing.Primary))
 }
 
 // openStandby makes the prepared standby with layout a primary.
@@ -157,18 +159,18 @@ func (s controlStore) confirmHandover(ctx context.Context, found *handover) erro
 		return err
 	}
 	defer primary.Close()
-	return checkLatestPromotion(found, layout.DescribeAsRemote(), layout)
+	return s.checkLatestPromotion(found, layout.DescribeAsRemote(), layout)
 }
 
 // checkLatestPromotion fails if known, or the fence or the primary in layout, has been promoted after the fence of found.
-func checkLatestPromotion(found *handover, known *wire.RemoteCluster, layout *wire.Layout) error {
+func (s controlStore) checkLatestPromotion(found *handover, known *wire.RemoteCluster, layout *wire.Layout) error {
 	latest := wire.SelectHigherFence(known, wire.SelectHigherFence(layout.ClusterRole.GetPairing().GetPrimary(), layout.Fence))
 	if latest.GetTerm() <= found.FenceTerm {
 		return nil
 	}
 	return fmt.Errorf("cluster %016x has been promoted again since the switch fenced the primary, so this cluster may lack its commits; "+
 		"%s seeds this one again; only if that cluster is lost, add --accept-loss",
-		latest.Id, cmdline.FormatInline("standby init --discard-data --primary", strings.Join(latest.Addresses, ",")))
+		latest.Id, s.formatSeedCommand(latest))
 }
 
 // checkHandover refuses a lossless promotion if the standby knows of a promotion that has followed the fence of confirmed.
@@ -177,7 +179,7 @@ func (s controlStore) checkHandover(ctx context.Context, confirmed *handover) er
 	if err != nil {
 		return err
 	}
-	return checkLatestPromotion(confirmed, nil, layout)
+	return s.checkLatestPromotion(confirmed, nil, layout)
 }
 
 // sealStandby ends the following. confirmed is the handover whose fence the caller has confirmed. If it is nil, the promotion
@@ -202,7 +204,7 @@ func (s controlStore) sealStandby(ctx context.Context, confirmed *handover, repo
 		case stored.Phase != phaseSealed:
 			stored.Phase, stored.Promotion = phaseSealed, &promotion{IsLossless: confirmed != nil}
 		case confirmed != nil && !stored.Promotion.IsLossless:
-			return errLossNotAccepted
+			return s.newUnacceptedLossError()
 		case confirmed == nil && stored.Promotion.IsLossless:
 			if stored.Promotion.IsLossless = false; stored.Promotion.FirstCursor != "" {
 				expired, err = adoptConsumers(tx, nil, "")
@@ -211,7 +213,7 @@ func (s controlStore) sealStandby(ctx context.Context, confirmed *handover, repo
 		return errors.Join(err, sealProgress(tx, stored))
 	})
 	if err == nil {
-		reportExpiredConsumers(report, expired)
+		s.reportExpiredConsumers(report, expired)
 	}
 	return stored, err
 }
@@ -230,9 +232,9 @@ func sealProgress(tx *txn.Tx, stored *control) error {
 	return tx.Put(keyspace.StandbyProgressKey, wire.Encode(progress))
 }
 
-func reportExpiredConsumers(report func(string), expired []*wire.Consumer) {
+func (c *Cluster) reportExpiredConsumers(report func(string), expired []*wire.Consumer) {
 	if len(expired) > 0 {
-		report(backup.DescribeExpiredConsumers("these", expired))
+		report(backup.DescribeExpiredConsumers("these", expired, c.config.Addresses...))
 	}
 }
 
@@ -265,7 +267,7 @@ func (s controlStore) prepareToServe(ctx context.Context, stored control, report
 		return err
 	})
 	if err == nil {
-		reportExpiredConsumers(report, expired)
+		s.reportExpiredConsumers(report, expired)
 	}
 	return stored, err
 }
@@ -286,7 +288,7 @@ func (s controlStore) completeIndexes(ctx context.Context, report func(string)) 
 	}
 	for _, status := range statuses {
 		if status.State != wire.IndexState_INDEX_STATE_READY {
-			report(fmt.Sprintf("warning: index %q is not ready yet; `qgraph index list` shows its state", status.Definition.Name))
+			report(fmt.Sprintf("warning: index %q is not ready yet; %s shows its state", status.Definition.Name, s.formatCommand("index", "list")))
 		}
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/admin/backup"
 	"github.com/dalmoor-freight/qgraph/internal/admin/bulk"
 	"github.com/dalmoor-freight/qgraph/internal/admin/changeset"
+	"github.com/dalmoor-freight/qgraph/internal/base/cmdline"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
@@ -127,5 +128,5 @@ func decodeValue(content []byte) ([]byte, error) {
 }
 
 func newSeedingError(cause string) error {
-	return fmt.Errorf("%s; the standby stays at its cut, and `qgraph standby init --discard-data` seeds it again", cause)
+	return fmt.Errorf("%s; the standby stays at its cut, and %s seeds it again", cause, cmdline.FormatInline("standby init --discard-data --primary PRIMARY"))
 }

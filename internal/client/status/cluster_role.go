@@ -124,16 +124,17 @@ func (r ClusterRole) describeBriefly() string {
 func (r ClusterRole) describeAction() string {
 	switch {
 	case r.Name == RolePaused:
-		return "If `qgraph cluster promote` was interrupted, run it again on the standby to finish the switch, or on this cluster to cancel it."
+		return "If the promote command was interrupted, run it again on the standby to finish the switch, or on this cluster to cancel it."
 	case r.Name == RoleFenced:
-		return "After a planned switch, `qgraph standby follow` makes it the standby. Otherwise run `qgraph standby init --discard-data` first."
+		return "After a planned switch, " + cmdline.FormatInline("standby follow") + " makes it the standby. Otherwise first run " +
+			cmdline.FormatInline("standby init --discard-data --primary PRIMARY") + "."
 	case r.AcceptsLoss:
 		return "If the primary is lost, " + cmdline.FormatInline("cluster promote --accept-loss") + " finishes the promotion. Otherwise " +
 			cmdline.FormatInline("standby init --discard-data --primary PRIMARY") + " seeds this cluster again."
 	case r.IsSealed:
 		return "If the switch was interrupted, " + cmdline.FormatInline("cluster promote") + " finishes it."
 	case r.Name == RoleStandby && (r.Standby == nil || r.Standby.Cursor != "" && r.Standby.LagSeconds > maxNormalLagSeconds):
-		return "Check that `qgraph standby follow` runs, and reaches the primary."
+		return "Check that " + cmdline.FormatInline("standby follow") + " runs, and reaches the primary."
 	}
 	return ""
 }
