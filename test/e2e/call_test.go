@@ -67,6 +67,8 @@ func TestCalls(t *testing.T) {
 		"idempotency":     testCallIdempotency,
 		"rights":          testCallRights,
 		"refusals":        testCallRefusalsOmitUnreadableObjects,
+		"refused values":  testCallRefusalsOmitUnreadableValues,
+		"traversal":       testTraversalIsDeniedOnlyForItsOwnWalk,
 		"moving hot key":  testCallsOnAMovingHotKey,
 		"versions":        testConcurrentCallsSeeValidVersions,
 		"many reads":      testCallWithManyReads,

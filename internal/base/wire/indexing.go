@@ -118,11 +118,14 @@ func (c *checker) checkIndexing(write *Write) {
 // NewUniqueViolation refuses to give the object with key the values that existingKey has in an index.
 // existingKey is empty if the client may not know it.
 func NewUniqueViolation(indexName, key, existingKey string) *Failure {
-	existing := "another object"
+	written, existing := "an object", "another object"
+	if key != "" {
+		written = fmt.Sprintf("%q", key)
+	}
 	if existingKey != "" {
 		existing = fmt.Sprintf("%q", existingKey)
 	}
-	failure := NewFailure(Code_CODE_UNIQUE_VIOLATION, "%q has the same values as %s in index %q", key, existing, indexName)
+	failure := NewFailure(Code_CODE_UNIQUE_VIOLATION, "%s has the same values as %s in index %q", written, existing, indexName)
 	failure.UniqueViolation = &UniqueViolation{Index: indexName, Key: key, ExistingKey: existingKey}
 	return failure
 }

@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"fmt"
 	"strings"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -18,13 +17,8 @@ func (s SchemaState) FormatName() string {
 // NewSchemaViolation refuses a write that does not fit the schema of prefix. The message quotes whatever depends on
 // the value, so that the refusal of a call can hide it.
 func NewSchemaViolation(prefix string, violation *SchemaViolation) *Failure {
-	return &Failure{Code: Code_CODE_INVALID, Message: fmt.Sprintf("%s%q at %q: %q",
-		FormatViolationStart(violation.Key), prefix, violation.Path, violation.Message)}
-}
-
-// FormatViolationStart returns how the message of each NewSchemaViolation for key starts.
-func FormatViolationStart(key string) string {
-	return fmt.Sprintf("object %q violates the schema of ", key)
+	return NewObjectFailure(Code_CODE_INVALID, violation.Key, "object %q violates the schema of %q at %q: %q",
+		violation.Key, prefix, violation.Path, violation.Message)
 }
 
 // FindStatus returns nil unless r lists a schema with prefix.

@@ -72,7 +72,7 @@ func findLoss(stored, encoded string, goType reflect.Type, isField bool) error {
 	case isSameScalar(stored, encoded):
 		return nil
 	}
-	return newLossError("is %.60s, which its Go type would write as %.60s", stored, encoded)
+	return newLossError("is %.60s, which its Go type would write as %.60s", describeValue(stored), describeValue(encoded))
 }
 
 func findLossInObject(stored, encoded string, description *typeDescription) error {
@@ -99,7 +99,7 @@ func findLossInObject(stored, encoded string, description *typeDescription) erro
 		case declared.name != member.name:
 			err = newLossError("would be renamed to %q by %v", declared.name, description.goType)
 		default:
-			err = newLossError("is %.60s, which %v omits", member.text, description.goType)
+			err = newLossError("is %.60s, which %v omits", describeValue(member.text), description.goType)
 		}
 		if err != nil {
 			return addPathStep(err, member, 0)

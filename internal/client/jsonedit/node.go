@@ -26,7 +26,7 @@ func (n *node) expand() error {
 		return nil
 	}
 	if !isContainer(n.text) {
-		return fmt.Errorf("%.100s is no object or array", n.text)
+		return fmt.Errorf("%.100s is no object or array", describeValue(n.text))
 	}
 	if n.scanCount >= maxScanCount {
 		return fmt.Errorf("the patch enters over %d levels of one value", maxScanCount)
@@ -44,7 +44,7 @@ func (n *node) expand() error {
 			continue
 		}
 		if n.members[each.name] != nil {
-			return fmt.Errorf("an object has two members named %.100q", each.name)
+			return fmt.Errorf("an object has two members named %.100s", describeValue(each.quotedName))
 		}
 		n.members[each.name] = &nodes[index]
 	}

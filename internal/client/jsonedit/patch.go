@@ -181,7 +181,7 @@ func (d *patchedDocument) applyOperation(operation patchOperation) error {
 	if isEqual, err := target.equals(&node{text: operation.value}, maxPatchDepth); err != nil || isEqual {
 		return err
 	}
-	return fmt.Errorf("the value is %.100s, expected %.100s", target.appendText(nil), operation.value)
+	return fmt.Errorf("the value is %.100s, expected %.100s", describeValue(string(target.appendText(nil))), describeValue(operation.value))
 }
 
 func (d *patchedDocument) copyValue(from, path pointer) error {

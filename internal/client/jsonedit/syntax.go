@@ -2,6 +2,7 @@ package jsonedit
 
 import (
 	"encoding/json"
+	"runtime"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -20,6 +21,15 @@ type item struct {
 func isObject(text string) bool    { return strings.HasPrefix(text, "{") }
 func isArray(text string) bool     { return strings.HasPrefix(text, "[") }
 func isContainer(text string) bool { return isObject(text) || isArray(text) }
+
+// describeValue returns text for an error message. A deployed function may return the error to a caller that lacks the
+// right to read the value, so there it is left out.
+func describeValue(text string) string {
+	if runtime.GOOS == "wasip1" {
+		return "(hidden)"
+	}
+	return text
+}
 
 // splitItems returns the items of an object or an array.
 func splitItems(text string) []item {

@@ -58,6 +58,15 @@ func NewBoundError(key, counter, format string, arguments ...any) error {
 func (e *BoundError) Error() string { return ErrBound.Error() + ": " + e.Message }
 func (e *BoundError) Unwrap() error { return ErrBound }
 
+// ObjectError is a server's refusal whose text describes only the object with Key. See wire.NewObjectFailure.
+type ObjectError struct {
+	Key   string
+	cause error
+}
+
+func (e *ObjectError) Error() string { return e.cause.Error() }
+func (e *ObjectError) Unwrap() error { return e.cause }
+
 var errorsByCode = map[wire.Code]error{
 	wire.Code_CODE_BOUND:             ErrBound,
 	wire.Code_CODE_UNIQUE_VIOLATION:  ErrUniqueViolation,
@@ -85,7 +94,11 @@ func ConvertFailure(failure *wire.Failure) error {
 		return fmt.Errorf("%w: %s", ErrUnavailable, failure.Message)
 	}
 	if sentinel, found := errorsByCode[failure.Code]; found {
-		return fmt.Errorf("%w: %s", sentinel, failure.Message)
+		err := fmt.Errorf("%w: %s", sentinel, failure.Message)
+		if failure.Key != "" {
+			return &ObjectError{Key: strings.Clone(failure.Key), cause: err}
+		}
+		return err
 	}
 	return fmt.Errorf("qgraph: server answered %s: %s", failure.Code, failure.Message)
 }

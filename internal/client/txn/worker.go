@@ -85,8 +85,12 @@ func ConvertError(err error) *wire.Failure {
 	}
 	for _, code := range slices.Sorted(maps.Keys(errorsByCode)) {
 		if sentinel := errorsByCode[code]; errors.Is(err, sentinel) {
-			message := strings.TrimPrefix(err.Error(), sentinel.Error()+": ")
-			return &wire.Failure{Code: code, Message: strings.ToValidUTF8(message, "\uFFFD")}
+			failure := &wire.Failure{Code: code}
+			if refusal, found := errors.AsType[*ObjectError](err); found {
+				failure.Key, err = refusal.Key, refusal // the text of a wrapper may describe other objects
+			}
+			failure.Message = strings.ToValidUTF8(strings.TrimPrefix(err.Error(), sentinel.Error()+": "), "\uFFFD")
+			return failure
 		}
 	}
 	return nil

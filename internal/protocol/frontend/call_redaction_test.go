@@ -11,16 +11,19 @@ func TestCallRefusalsOfEveryCodeHideUnreadableKeys(t *testing.T) {
 	request := &wire.CallRequest{Name: "pay", Key: "own"}
 	canRead := func(key string) bool { return strings.HasPrefix(key, "public/") }
 	for number := range wire.Code_name {
-		if wire.Code(number) == wire.Code_CODE_IDEMPOTENCY_KEY_REUSED { // it names no object
+		code := wire.Code(number)
+		if code == wire.Code_CODE_IDEMPOTENCY_KEY_REUSED { // it names no object
 			continue
 		}
-		failure := wire.NewFailure(wire.Code(number), "%q cannot use %q, %q and %q", "pay", "own", "public/1", "secret/1")
-		expected := `"pay" cannot use "own", "public/1" and (hidden)`
-		if failure.Code == wire.Code_CODE_BOUND {
-			failure.Key, expected = "secret/1", "an add to a counter that the caller may not read leaves its bounds"
-		}
-		if actual := hideUnreadableKeys(hideUnreadableObject(failure, canRead), request, canRead).Message; actual != expected {
-			t.Errorf("%v: got %s, expected %s", failure.Code, actual, expected)
+		for key, isVisible := range map[string]bool{"": false, "own": false, "secret/1": false, "public/1": true} {
+			failure := &wire.Failure{Code: code, Key: key, Counter: "secret", Message: "\"public/1\" is `secret`, or \"secret"}
+			actual := redactCallRefusal(failure, request, canRead)
+			if actual.Code != code || strings.Contains(actual.String(), "secret") != isVisible {
+				t.Errorf("%v about %q: got %v, expected its details to be visible: %t", code, key, actual, isVisible)
+			}
+			if actual := redactCallRefusal(failure, request, func(string) bool { return true }); actual != failure {
+				t.Errorf("%v about %q: a reader of all keys got %v, expected %v", code, key, actual, failure)
+			}
 		}
 	}
 }

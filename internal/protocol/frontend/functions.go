@@ -24,8 +24,7 @@ func (h *Frontend) callFunction(op *operation, request *wire.CallRequest) {
 			response.Redirects = nil
 		}
 		if response.Failure != nil && op.session.canRead != nil {
-			response.Failure = hideUnreadableObject(response.Failure, op.session.canRead)
-			response.Failure = hideUnreadableKeys(response.Failure, request, op.session.canRead)
+			response.Failure = redactCallRefusal(response.Failure, request, op.session.canRead)
 		}
 		h.finish(op, response)
 	}
@@ -44,15 +43,6 @@ func (h *Frontend) callFunction(op *operation, request *wire.CallRequest) {
 		h.forwards.byID[id].deadline += request.GetTimeout()
 		batch.ForwardedCalls = append(batch.ForwardedCalls, &wire.ForwardedCall{Id: id, Call: request})
 	}
-}
-
-// hideUnreadableObject redacts the refusal of a call's commit. A call right lets a function use objects that its caller
-// may not read, and the function cannot catch that refusal.
-func hideUnreadableObject(failure *wire.Failure, canRead func(key string) bool) *wire.Failure {
-	if failure.Code == wire.Code_CODE_BOUND && !canRead(failure.Key) {
-		return wire.NewFailure(wire.Code_CODE_BOUND, "an add to a counter that the caller may not read leaves its bounds")
-	}
-	return failure.HideExistingKey(canRead)
 }
 
 func (h *Frontend) routeFunctionCall(request *wire.CallRequest) (leader uint32, failure *wire.Failure) {
@@ -89,6 +79,9 @@ func (h *Frontend) handleForwardedCalls(from uint32, batch *wire.PeerBatch) {
 	for _, forwarded := range batch.ForwardedCalls {
 		h.runFunction(forwarded.Call, func(response *wire.Response) {
 			response.Id = forwarded.Id
+			if failure := response.Failure; failure.GetKey() != "" && failure.Code != wire.Code_CODE_BOUND && !h.process.Layout.HasVersion(wire.Version4) {
+				failure.Key = "" // an older server would pass it on to any caller
+			}
 			outgoing := h.links.Send(from)
 			outgoing.ForwardedResponses = append(outgoing.ForwardedResponses, response)
 		})

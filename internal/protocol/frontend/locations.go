@@ -155,7 +155,7 @@ func (cs *commitService) applyPlan(op *operation, plan *relocation.Plan) {
 	case failure != nil:
 		cs.refuseAfterValidation(op, result.MoveReads, failure)
 	case result.Absent != nil:
-		failure = wire.NewFailure(wire.Code_CODE_NOT_FOUND, "cannot set the group of %q, which does not exist", result.Absent.Key)
+		failure = wire.NewObjectFailure(wire.Code_CODE_NOT_FOUND, result.Absent.Key, "cannot set the group of %q, which does not exist", result.Absent.Key)
 		cs.refuseAfterValidation(op, result.MoveReads, failure)
 	case cs.needsMeasurement(plan.Commit):
 		cs.measureAndCommit(op, plan.Commit, result)

@@ -28,17 +28,17 @@ func (rs *readService) runQuery(op *operation, request *wire.QueryRequest) {
 			return
 		}
 		e := query.NewEvaluator(plan)
-		if err := e.ApplyWrites(request.Writes); err != nil {
-			op.finish(&wire.Response{Failure: wire.NewFailure(wire.Code_CODE_TOO_LARGE, "%v", err)})
+		catalogVersion := rs.catalogs.current.GetVersion()
+		if failure := e.ApplyWrites(request.Writes); failure != nil {
+			rs.refuseQuery(op, request, catalogVersion, failure)
 			return
 		}
-		catalogVersion := rs.catalogs.current.GetVersion()
 		rs.scanQueries(op.session, []*query.Evaluator{e}, func(failure *wire.Failure) {
 			switch {
 			case failure == nil:
 				rs.readQueryObjects(op, e, request.PrefersAtomic)
 			case failure.Code == wire.Code_CODE_UNAVAILABLE && !failure.IsTotalOutage && request.Query.NeedsIndex():
-				rs.refuseUnavailableQuery(op, request, catalogVersion, failure)
+				rs.refuseQuery(op, request, catalogVersion, failure)
 			default:
 				op.finish(&wire.Response{Failure: failure})
 			}
@@ -46,9 +46,9 @@ func (rs *readService) runQuery(op *operation, request *wire.QueryRequest) {
 	})
 }
 
-// refuseUnavailableQuery reports failure, unless the query's partitions came from an outdated catalog. If one of them is
-// unavailable, no leader receives a scan, so none would notice that.
-func (rs *readService) refuseUnavailableQuery(op *operation, request *wire.QueryRequest, catalogVersion uint64, failure *wire.Failure) {
+// refuseQuery reports failure, unless the query's index came from an outdated catalog. If a partition is unavailable or a
+// write does not fit, no leader receives a scan, so none would notice that.
+func (rs *readService) refuseQuery(op *operation, request *wire.QueryRequest, catalogVersion uint64, failure *wire.Failure) {
 	rs.catalogs.fetchCatalog(op.session, func(*wire.Response) {
 		if catalogVersion != rs.catalogs.current.GetVersion() {
 			rs.runQuery(op, request)

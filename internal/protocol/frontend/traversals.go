@@ -21,11 +21,9 @@ func (rs *readService) traverse(op *operation, request *wire.TraverseRequest) {
 
 // continueTraversal starts the next round of t, or ends it.
 func (rs *readService) continueTraversal(t *traversal) {
-	if key, found := t.findUnreadableKey(); found && t.session.isConditional(key) { // the client walks on by itself (A1)
+	// These reads are not validated, and lack the transaction's writes, so only the client's own walk can be denied (A1).
+	if t.reachesUnreadableKey() {
 		t.finish(&wire.Response{Items: t.Items, Truncated: true})
-		return
-	} else if found {
-		t.finish(&wire.Response{Failure: wire.NewFailure(wire.Code_CODE_PERMISSION_DENIED, "the traversal reaches %q, which the client may not read", key)})
 		return
 	}
 	keys, search := t.PlanRound()
@@ -57,14 +55,14 @@ func (rs *readService) continueTraversal(t *traversal) {
 	rs.calls.startGroup(&callGroup{session: t.session, subscribes: !read.SkipsCache, takeResponse: t.takeResponse, done: done}, calls)
 }
 
-func (t *traversal) findUnreadableKey() (key string, found bool) {
+func (t *traversal) reachesUnreadableKey() bool {
 	nodes := t.GetNodes()
 	for ; t.session.canRead != nil && t.checkedCount < len(nodes); t.checkedCount++ {
-		if key := nodes[t.checkedCount].Key; !t.session.canRead(key) {
-			return key, true
+		if !t.session.canRead(nodes[t.checkedCount].Key) {
+			return true
 		}
 	}
-	return "", false
+	return false
 }
 
 func (t *traversal) takeResponse(_ *wire.ShardRequest, response *wire.ShardResponse) {

@@ -6,7 +6,6 @@ package indexing
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/index"
@@ -128,11 +127,8 @@ func (p *Plan) deriveEntries(write *wire.Write, previous wire.Body) {
 		next.Content = wire.EditContent(previous.Content, write.RefEdits)
 	}
 	changes, err := p.catalog.DeriveChanges(write.Key, previous, next)
-	if errors.Is(err, index.ErrUnfitValue) {
-		p.failure = wire.NewFailure(wire.Code_CODE_INVALID, "%v", err)
-		return
-	} else if err != nil {
-		p.failure = wire.NewFailure(wire.Code_CODE_TOO_LARGE, "%v", err)
+	if err != nil {
+		p.failure = index.NewEntryFailure(write.Key, err)
 		return
 	}
 	digest := changes.ComputeDigest()

@@ -29,7 +29,8 @@ func (p *preparer) checkAdds(r *request) bool {
 	for o, adds := range allAddGroups(r.lockOwner, part) {
 		write := ownWrites[o.Key]
 		if write.GetDelete() || o.Data.body.isAbsent() && (write == nil || len(write.RefEdits) > 0) {
-			p.requests.refuseAfterRead(r, wire.NewFailure(wire.Code_CODE_NOT_FOUND, "cannot add to counter %q of %q, which does not exist", adds[0].Counter, o.Key))
+			p.requests.refuseAfterRead(r, wire.NewObjectFailure(wire.Code_CODE_NOT_FOUND, o.Key,
+				"cannot add to counter %q of %q, which does not exist", adds[0].Counter, o.Key))
 			return false
 		}
 		counters := o.Data.counters
@@ -114,7 +115,8 @@ func (p *preparer) checkNewCounters(r *request, o *object, counters []*wire.Coun
 	}
 	switch {
 	case len(counters)+ownNewCount > keyspace.MaxCountersPerKey:
-		p.requests.refuseAfterRead(r, wire.NewFailure(wire.Code_CODE_TOO_LARGE, "%q would exceed the limit of %d counters", o.Key, keyspace.MaxCountersPerKey))
+		p.requests.refuseAfterRead(r, wire.NewObjectFailure(wire.Code_CODE_TOO_LARGE, o.Key,
+			"%q would exceed the limit of %d counters", o.Key, keyspace.MaxCountersPerKey))
 	case mustWait || len(counters)+len(newNames) > keyspace.MaxCountersPerKey:
 		p.waitOrDie(r, &found)
 	default:

@@ -162,7 +162,8 @@ func (p *preparer) resolveRefEdits(r *request) bool {
 			continue
 		}
 		if objects[i].Data.body.isAbsent() {
-			p.requests.refuseAfterRead(r, wire.NewFailure(wire.Code_CODE_NOT_FOUND, "cannot change the references of %q, which does not exist", write.Key))
+			p.requests.refuseAfterRead(r, wire.NewObjectFailure(wire.Code_CODE_NOT_FOUND, write.Key,
+				"cannot change the references of %q, which does not exist", write.Key))
 			return false
 		}
 		content := wire.EditContent(objects[i].Data.body.Content, write.RefEdits)

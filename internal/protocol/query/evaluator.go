@@ -65,7 +65,7 @@ func NewEvaluator(plan *Plan) *Evaluator {
 }
 
 // ApplyWrites makes the result reflect a transaction's puts and deletions (H10). It must precede the first scan.
-func (e *Evaluator) ApplyWrites(writes []*wire.Write) error {
+func (e *Evaluator) ApplyWrites(writes []*wire.Write) *wire.Failure {
 	e.writtenKeys = map[string]bool{}
 	for _, write := range writes {
 		if !strings.HasPrefix(write.Key, e.KeyPrefix) {
@@ -80,7 +80,7 @@ func (e *Evaluator) ApplyWrites(writes []*wire.Write) error {
 		}
 		entryKeys, err := e.Index.ListEntryKeys(write.Key, write.Content)
 		if err != nil {
-			return err
+			return index.NewEntryFailure(write.Key, err)
 		}
 		for _, entryKey := range entryKeys {
 			_, sortKey, _ := index.ParseEntryKey(entryKey)

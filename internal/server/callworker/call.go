@@ -92,10 +92,13 @@ func (c *call) buildResponse(err error) *wire.Response {
 }
 
 // convertFunctionError returns nil unless err is the function's own. One that only passes on a timeout or an
-// outage is not, because the client may avoid that through another server.
+// outage is not, because the client may avoid that through another server. Nor is a server's refusal of a written value,
+// which the caller may lack the right to read.
 func convertFunctionError(err error) *wire.FunctionError {
 	failure, found := errors.AsType[*funcabi.Error](err)
+	_, isRefusal := errors.AsType[*txn.ObjectError](err)
 	if !found || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) ||
+		isRefusal && failure.Code == funcabi.FindSentinelCode(err, txn.Sentinels) ||
 		failure.Code == funcabi.CodeUnavailable && errors.Is(err, txn.ErrUnavailable) {
 		return nil
 	}

@@ -93,7 +93,18 @@ var functions = map[string]func(tx *qgraph.Tx, key string) (any, error){
 	"get-counter": func(tx *qgraph.Tx, key string) (any, error) { return tx.GetCounter(key, "n") },
 	"take":        func(tx *qgraph.Tx, key string) (any, error) { return nil, tx.Add(key, "n", -1, qgraph.Min(0)) },
 	"get-caller":  func(tx *qgraph.Tx, _ string) (any, error) { return function.GetCaller(tx), nil },
-	"panic":       func(*qgraph.Tx, string) (any, error) { panic("requested") },
+	"reopen":      reopenInvoice,
+	"reopen-and-count": func(tx *qgraph.Tx, key string) (any, error) {
+		if _, err := reopenInvoice(tx, key); err != nil {
+			return nil, err
+		}
+		return tx.Count(qgraph.Query{Index: "due"})
+	},
+	"panic": func(*qgraph.Tx, string) (any, error) { panic("requested") },
+}
+
+func reopenInvoice(tx *qgraph.Tx, key string) (any, error) {
+	return nil, qgraph.PatchJSON(tx, key, []byte(`[{"op": "add", "path": "/status", "value": "open"}]`))
 }
 
 func init() {
