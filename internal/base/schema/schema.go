@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"regexp"
 	"regexp/syntax"
 	"slices"
@@ -71,7 +72,10 @@ func Compact(text string) string {
 }
 
 // Compile returns an error that is meant for the document's author if that is invalid.
-func Compile(text string) (*Schema, error) {
+func Compile(text string) (*Schema, error) { return compileText(text, false) }
+
+// compileText with isStored also takes the dialects that 65449ab accepted, and reads them as draft 2020-12.
+func compileText(text string, isStored bool) (*Schema, error) {
 	if text = Compact(text); len(text) > MaxDocumentBytes {
 		return nil, fmt.Errorf("the schema has %d bytes; the limit is %d", len(text), MaxDocumentBytes)
 	}
@@ -83,7 +87,10 @@ func Compile(text string) (*Schema, error) {
 	if err == nil {
 		root, err = compileStrictly(document)
 	}
-	if err == nil && !countSteps(root, nil, 0, new(MaxValueSteps)) {
+	for isStored && errors.Is(err, errOtherDialect) {
+		root, err = compileStrictly(document)
+	}
+	if err == nil && !countSteps(root, nil, walkPosition{}, new(MaxValueSteps)) {
 		err = errors.New("its references form a cycle, or expand to too many subschemas")
 	}
 	if err != nil {
@@ -96,10 +103,16 @@ func checkDialect(document any) error {
 	return findViolation(getDialect().Validate(document), "the keyword is unknown or not supported")
 }
 
-var draft7Pattern = regexp.MustCompile(`^https?://json-schema\.org/draft-07/schema#?$`)
+var (
+	draft7Pattern    = regexp.MustCompile(`^https?://json-schema\.org/draft-07/schema#?$`)
+	draft2020Pattern = regexp.MustCompile(`^https?://json-schema\.org/(draft/2020-12/)?schema#?$`)
+
+	errOtherDialect = errors.New(`"$schema" names neither draft 2020-12 nor, at the top level, draft-07`)
+)
 
 // compileStrictly takes a document that has passed checkDialect. It gives every subschema the rules of that dialect,
 // because the library ignores the later keywords in an earlier draft, and lets "$ref" name any part of the document.
+// Before it returns errOtherDialect, it removes at least one such "$schema" from document.
 func compileStrictly(document any) (*jsonschema.Schema, error) {
 	members, _ := document.(map[string]any)
 	if draft, _ := members["$schema"].(string); draft7Pattern.MatchString(draft) {
@@ -107,11 +120,16 @@ func compileStrictly(document any) (*jsonschema.Schema, error) {
 	}
 	compiler, sources := newPatternCompiler(), map[*jsonschema.Schema]map[string]any{}
 	var targets []*jsonschema.Schema
+	var hasOtherDialect bool
 	visitSubschema := func(context *jsonschema.CompilerContext, source map[string]any) (extension jsonschema.SchemaExt, _ error) {
 		s := context.Enqueue(nil)
-		if s.DraftVersion != 2020 {
-			return nil, errors.New(`"$schema" names neither draft 2020-12 nor, at the top level, draft-07`)
+		// A dialect such as meta/core has that draft's version, but only some of its keywords.
+		dialect, isDeclared := source["$schema"].(string)
+		if isDeclared && !draft2020Pattern.MatchString(dialect) && (s.DraftVersion != 2020 || !draft7Pattern.MatchString(dialect)) {
+			delete(source, "$schema")
+			hasOtherDialect = true
 		}
+		clampLimits(s, source)
 		if sources[s] = source; s.Ref != nil {
 			targets = append(targets, s.Ref)
 		}
@@ -123,6 +141,9 @@ func compileStrictly(document any) (*jsonschema.Schema, error) {
 	compiler.RegisterVocabulary(&jsonschema.Vocabulary{URL: "qgraph:///vocabulary", Compile: visitSubschema})
 	compiler.AssertVocabs()
 	root, err := compileDocument(compiler, document)
+	if hasOtherDialect {
+		return nil, errOtherDialect
+	}
 	for i := 0; i < len(targets) && err == nil; i++ {
 		if source, isUnchecked := sources[targets[i]]; isUnchecked {
 			delete(sources, targets[i])
@@ -132,6 +153,19 @@ func compileStrictly(document any) (*jsonschema.Schema, error) {
 		}
 	}
 	return root, err
+}
+
+// clampLimits corrects the limits of s that the library has truncated to an int. No value has that many parts.
+func clampLimits(s *jsonschema.Schema, source map[string]any) {
+	for keyword, limit := range map[string]*int{
+		"minLength": s.MinLength, "maxLength": s.MaxLength, "minItems": s.MinItems, "maxItems": s.MaxItems,
+		"minProperties": s.MinProperties, "maxProperties": s.MaxProperties, "minContains": s.MinContains, "maxContains": s.MaxContains,
+	} {
+		number, _ := source[keyword].(json.Number)
+		if approximation, _ := number.Float64(); limit != nil && approximation >= math.MaxInt { // it is +Inf beyond the range
+			*limit = math.MaxInt
+		}
+	}
 }
 
 // pattern is a regular expression whose match takes at most instructionCount operations per byte.
@@ -144,6 +178,7 @@ type pattern struct {
 func newPatternCompiler() *jsonschema.Compiler {
 	compiler, patterns, instructionCount := jsonschema.NewCompiler(), map[string]*pattern{}, 0
 	compiler.AssertFormat()
+	registerFormats(compiler)
 	compiler.UseRegexpEngine(func(text string) (jsonschema.Regexp, error) {
 		if known := patterns[text]; known != nil {
 			return known, nil
@@ -179,7 +214,7 @@ func (s *Schema) Check(value string, remainingSteps *int) error {
 	budget := min(*remainingSteps, MaxValueSteps)
 	remaining := budget
 	decoded, err := decodeValue(value, &remaining)
-	if err == nil && !countSteps(s.root, decoded, 0, &remaining) {
+	if err == nil && !countSteps(s.root, decoded, walkPosition{}, &remaining) {
 		err = ErrTooManySteps
 	}
 	switch *remainingSteps -= budget - remaining; {

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
 const shipmentSchema = `{
@@ -76,11 +78,12 @@ func TestCompileRefuses(t *testing.T) {
 		`{"$ref": "#/x-a", "x-a": {"format": "regex"}}`:               `"/format"`,
 		`{"$ref": "#/x-a", "x-a": {"requird": ["b"]}}`:                `"/requird": the keyword is unknown`,
 		`{"$schema": "https://json-schema.org/draft/2019-09/schema"}`: "neither draft",
-		`{"$dynamicRef": "#a"}`:                                       "not supported",
-		`{"allOf": [{"$ref": "#"}]}`:                                  "cycle",
-		`{"minimum": 1e9999}`:                                         "exponent",
-		`{"pattern": "(` + strings.Repeat("x", 200) + `){1000}"}`:     "instructions",
-		`{"title": "` + strings.Repeat("a", MaxDocumentBytes) + `"}`:  "the limit is 65536",
+		`{"$ref": "#/$defs/a/items", "$defs": {"a": {"$id": "urn:a", "$schema": "http://json-schema.org/draft-07/schema#", "items": {}}}}`: "neither draft",
+		`{"$dynamicRef": "#a"}`:                                      "not supported",
+		`{"allOf": [{"$ref": "#"}]}`:                                 "cycle",
+		`{"minimum": 1e9999}`:                                        "exponent",
+		`{"pattern": "(` + strings.Repeat("x", 200) + `){1000}"}`:    "instructions",
+		`{"title": "` + strings.Repeat("a", MaxDocumentBytes) + `"}`: "the limit is 65536",
 	} {
 		if _, err := Compile(text); !strings.Contains(fmt.Sprint(err), expected) {
 			t.Errorf("%.100s gives %v, expected %s", text, err, expected)
@@ -145,6 +148,8 @@ var costlyChecks = []struct {
 	maxSize      int
 }{
 	{"recursion", `{"oneOf": [{"items": {"$ref": "#"}}, {"items": {"$ref": "#"}}]}`, func(size int) string { return strings.Repeat("[", size) + strings.Repeat("]", size) }, 60},
+	{"condition", `{"if": {"items": {"$ref": "#"}}, "then": {"items": {"$ref": "#"}}}`, func(size int) string { return strings.Repeat("[", size) + strings.Repeat("]", size) }, 60},
+	{"uri", `{"allOf": ` + repeatElements(`{"format": "uri"}`, 100) + `}`, func(size int) string { return `"a:` + strings.Repeat("%20", size) + `"` }, 300_000},
 	{"subschemas", `{"items": {"allOf": ` + repeatElements(`{"minimum": 1}`, 1000) + `}}`, func(size int) string { return repeatElements("0", size) }, 100_000},
 	{"pattern", `{"pattern": "(a?){900}b"}`, func(size int) string { return `"` + strings.Repeat("a", size) + `"` }, 1_000_000},
 	{"enum", `{"items": {"enum": ` + repeatElements("2e499", 5000) + `}}`, func(size int) string { return repeatElements("1e499", size) }, 100_000},
@@ -187,5 +192,57 @@ func BenchmarkCheck(b *testing.B) {
 			size = size * 9 / 10
 		}
 		run(c.name, s, c.buildValue(size))
+	}
+}
+
+func TestLimitsOfAnySizeKeepTheirMeaning(t *testing.T) {
+	for _, limit := range []string{"9223372036854775807", "9223372036854775808", "18446744073709551616", "1e400"} {
+		for keyword, value := range map[string]string{"Length": `"a"`, "Items": "[1]", "Properties": `{"a": 1}`, "Contains": "[1]"} {
+			for prefix, isValid := range map[string]bool{"min": false, "max": true} {
+				text := fmt.Sprintf(`{"allOf": [{"contains": true, "%s%s": %s}]}`, prefix, keyword, limit)
+				if err := mustCompile(t, text).Check(value, new(MaxValueSteps)); isValid != (err == nil) {
+					t.Errorf("%s gives %v for %s, expected valid=%t", text, err, value, isValid)
+				}
+			}
+		}
+	}
+}
+
+func TestOtherDialectIsRefusedAndDisablesNoStoredKeyword(t *testing.T) {
+	const core = `"$schema": "https://json-schema.org/draft/2020-12/meta/core"`
+	for _, text := range []string{
+		`{` + core + `, "items": {"type": "string"}}`,
+		`{"items": {"$id": "urn:a", "$schema": "https://json-schema.org/draft/2020-12/meta/applicator", "type": "string"}}`,
+		`{"items": {"$ref": "#/$defs/a/$defs/b"}, "$defs": {"a": {"$id": "urn:a", ` + core + `, "$defs": {"b": {"type": "string"}}}}}`,
+		`{` + core + `, "items": {"$id": "urn:a", ` + core + `, "type": "string"}}`,
+	} {
+		if _, err := Compile(text); !strings.Contains(fmt.Sprint(err), "neither draft") {
+			t.Errorf("%s gives %v, expected a refusal of its dialect", text, err)
+		}
+		set := CompileSet(&wire.Schema{Document: text})
+		for value, isValid := range map[string]bool{`["a"]`: true, `[1]`: false} {
+			if _, violation, _ := set.CheckValue("key", value, new(MaxValueSteps)); isValid != (violation == nil) {
+				t.Errorf("the stored %s gives %v for %s, expected valid=%t", text, violation, value, isValid)
+			}
+		}
+	}
+	mustCompile(t, `{"$schema": "https://json-schema.org/draft/2020-12/schema", "properties": {"$schema": {"const": {`+core+`}}}}`)
+}
+
+func TestOnlySelectedBranchesOfARecursiveSchemaCount(t *testing.T) {
+	var branches []string
+	for kind := range 5 {
+		branches = append(branches, fmt.Sprintf(`{"if": {"properties": {"kind": {"const": %d}}}, "then": {"properties": {"rule": {"$ref": "#"}}}}`, kind))
+	}
+	for _, text := range []string{
+		`{"required": ["kind"], "allOf": [` + strings.Join(branches, ",") + `]}`,
+		`{"required": ["kind"], "if": {"required": ["a"]}, "then": {"properties": {"rule": {"$ref": "#"}}}, "else": {"properties": {"rule": {"$ref": "#"}}}}`,
+	} {
+		for leaf, expected := range map[string]string{`{"kind": 9}`: "<nil>", `{}`: "missing property"} {
+			value := strings.Repeat(`{"kind": 3, "rule": `, 60) + leaf + strings.Repeat("}", 60)
+			if err := mustCompile(t, text).Check(value, new(20_000)); !strings.Contains(fmt.Sprint(err), expected) {
+				t.Errorf("%s gives %v for the leaf %s, expected %s", text, err, leaf, expected)
+			}
+		}
 	}
 }

@@ -27,7 +27,7 @@ type member struct {
 func CompileSet(sources ...*wire.Schema) *Set {
 	set := new(Set)
 	for _, source := range sources {
-		compiled, err := Compile(source.Document)
+		compiled, err := compileText(source.Document, true)
 		set.members = append(set.members, member{source.Prefix, compiled, err})
 	}
 	return set

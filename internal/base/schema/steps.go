@@ -20,23 +20,39 @@ const (
 	nestingPerStep = 16
 )
 
+// walkPosition describes the subschemas in progress.
+type walkPosition struct {
+	nesting int
+	// isInCondition is set below an "if". Nothing is evaluated there, so all evaluations cost at most what has been counted.
+	isInCondition bool
+}
+
 // countSteps subtracts an upper bound of the work of checking value against s, which may be nil. It returns false
 // once remaining is exhausted.
-func countSteps(s *jsonschema.Schema, value any, nesting int, remaining *int) bool {
+func countSteps(s *jsonschema.Schema, value any, position walkPosition, remaining *int) bool {
 	if s == nil {
 		return true
 	}
-	*remaining -= 1 + nesting/nestingPerStep + countOwnSteps(s, value)
-	if *remaining < 0 || nesting > maxNesting || s.DynamicRef != nil || s.RecursiveRef != nil {
+	*remaining -= 1 + position.nesting/nestingPerStep + countOwnSteps(s, value)
+	if *remaining < 0 || position.nesting > maxNesting || s.DynamicRef != nil || s.RecursiveRef != nil {
 		return false
 	}
-	isWithinBudget := true
+	position.nesting++
+	isWithinBudget := countSteps(s.If, value, walkPosition{position.nesting, true}, remaining)
 	visit := func(child any, subschemas ...*jsonschema.Schema) {
 		for _, subschema := range subschemas {
-			isWithinBudget = isWithinBudget && countSteps(subschema, child, nesting+1, remaining)
+			isWithinBudget = isWithinBudget && countSteps(subschema, child, position, remaining)
 		}
 	}
-	visit(value, s.Ref, s.Not, s.If, s.Then, s.Else)
+	switch {
+	case !isWithinBudget || s.If == nil || position.isInCondition || !hasParts(value):
+		visit(value, s.Then, s.Else)
+	case s.If.Validate(value) == nil: // to count both branches would be exponential in a recursive schema
+		visit(value, s.Then)
+	default:
+		visit(value, s.Else)
+	}
+	visit(value, s.Ref, s.Not)
 	visit(value, s.AllOf...)
 	visit(value, s.AnyOf...)
 	visit(value, s.OneOf...)
@@ -76,6 +92,14 @@ func countSteps(s *jsonschema.Schema, value any, nesting int, remaining *int) bo
 		}
 	}
 	return isWithinBudget
+}
+
+func hasParts(value any) bool {
+	switch value.(type) {
+	case map[string]any, []any:
+		return true
+	}
+	return false
 }
 
 // castSchema returns nil for the other forms of a keyword.

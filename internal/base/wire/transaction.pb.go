@@ -2016,6 +2016,7 @@ type Failure struct {
 	Items     []*Item                `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`                          // current copies of stale reads, up to a size limit
 	StaleKeys []string               `protobuf:"bytes,4,rep,name=stale_keys,json=staleKeys,proto3" json:"stale_keys,omitempty"` // keys to drop from the cache, whose copies are not in items
 	// With CODE_BOUND: the counter that would leave its bounds. With CODE_STALE: one that has changed, if any.
+	// Otherwise, if it is set: the only object that message describes.
 	Key       string `protobuf:"bytes,80,opt,name=key,proto3" json:"key,omitempty"`
 	Counter   string `protobuf:"bytes,81,opt,name=counter,proto3" json:"counter,omitempty"`
 	QueueKey  string `protobuf:"bytes,111,opt,name=queue_key,json=queueKey,proto3" json:"queue_key,omitempty"`     // with CODE_LOCKED: see ShardLock.redirect_threshold

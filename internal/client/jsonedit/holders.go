@@ -6,7 +6,6 @@ import (
 	"reflect"
 	"slices"
 	"strconv"
-	"strings"
 	"unicode/utf8"
 )
 
@@ -164,7 +163,7 @@ func visitChildren(
 		for _, key := range parent.MapKeys() {
 			name := formatMapKey(key)
 			keyByName[name] = key
-			if strings.ContainsRune(name, utf8.RuneError) { // unquoteString leaves the escapes of such a name
+			if !utf8.ValidString(name) { // its encoding has U+FFFD for each invalid byte
 				quoted, _ := json.Marshal(name) // a string has no error
 				keyByName[unquoteString(string(quoted))] = key
 			}

@@ -1,7 +1,6 @@
 package jsonedit
 
 import (
-	"encoding/json"
 	"fmt"
 	"slices"
 	"strconv"
@@ -103,8 +102,7 @@ func (n *node) addChild(token string, child *node) (err error) {
 		existing.replaceValue(child)
 		return nil
 	case n.members != nil:
-		quotedName, _ := json.Marshal(token) // a string can be encoded
-		child.quotedName, n.members[token] = string(quotedName), child
+		child.quotedName, n.members[token] = quoteString(token), child
 	case token != "-":
 		if index, err = n.parseIndex(token, len(n.children)); err != nil {
 			return err

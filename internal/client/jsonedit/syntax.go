@@ -1,11 +1,9 @@
 package jsonedit
 
 import (
-	"encoding/json"
 	"runtime"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"github.com/dalmoor-freight/qgraph/internal/client/fastjson"
 )
@@ -60,21 +58,6 @@ func joinItems(items []item, like string) string {
 	}
 	text.WriteByte(like[len(like)-1])
 	return text.String()
-}
-
-// unquoteString returns the content of a string. Decoding turns every lone surrogate into U+FFFD, so it leaves the escapes
-// of such a string as they are. Different strings thus never compare equal.
-func unquoteString(quoted string) string {
-	if quoted == "" {
-		return ""
-	}
-	if strings.Contains(quoted, `\`) {
-		var content string
-		if json.Unmarshal([]byte(quoted), &content) == nil && !strings.ContainsRune(content, utf8.RuneError) {
-			return content
-		}
-	}
-	return quoted[1 : len(quoted)-1]
 }
 
 // itemFinder finds members by name, in constant time on average.

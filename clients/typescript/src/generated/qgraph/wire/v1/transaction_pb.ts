@@ -1172,6 +1172,7 @@ export type Failure = Message<"qgraph.wire.v1.Failure"> & {
 
   /**
    * With CODE_BOUND: the counter that would leave its bounds. With CODE_STALE: one that has changed, if any.
+   * Otherwise, if it is set: the only object that message describes.
    *
    * @generated from field: string key = 80;
    */
