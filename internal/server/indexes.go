@@ -54,6 +54,9 @@ func (s *Server) handleIndexRequest(ctx context.Context, principal *auth.Princip
 	defer cancel()
 	connected, err := s.getMaintenanceSession(ctx)
 	if err == nil {
+		err = indexbuilder.RaiseChangeCounts(ctx, connected.Engine, layout)
+	}
+	if err == nil {
 		response.Indexes, err = indexbuilder.HandleRequest(ctx, connected.Engine, uint32(len(layout.Shards)), layout.ClusterVersion, request)
 	}
 	if err == nil {

@@ -76,6 +76,7 @@ func (r *Replay) readChunks(ctx context.Context, start, end string, prepare chan
 			return err
 		}
 		r.summary.Indexes, r.summary.Schemas = registry.ListDeclared(), registry.ListSchemas()
+		r.summary.DroppedIndexNames = registry.ListDroppedNames()
 	}
 	r.Progress.Start("merging objects", -1)
 	return merger.ReadObjects(ctx, func(objects []*wire.SnapshotObject) (pipeline.Finish, error) {

@@ -99,6 +99,7 @@ func (c *Capture) WriteBackup(ctx context.Context, output io.Writer, progress Pr
 			return err
 		} else if found {
 			summary.Indexes, summary.Schemas = registry.ListDeclared(), registry.ListSchemas()
+			summary.DroppedIndexNames = registry.ListDroppedNames()
 		}
 		return file.WriteObjects(objects)
 	})

@@ -27,7 +27,7 @@ func DecodeConsumerTable(object *wire.SnapshotObject) (*wire.ConsumerTable, erro
 // restoreConsumers stores each consumer with a cursor of another cluster, so it is expired until its owner resets it. No cursor
 // of the restored cluster would be right: the consumer may lack changes that the backup has, or have processed later ones.
 func (r *restorer) restoreConsumers(ctx context.Context) error {
-	if len(r.metadata.consumers) == 0 {
+	if len(r.metadata.consumers) == 0 && len(r.metadata.consumerTable.GetDeletedNames()) == 0 {
 		return nil
 	}
 	err := r.states.runTransaction(ctx, func(tx *txn.Tx) error {
@@ -42,6 +42,7 @@ func (r *restorer) restoreConsumers(ctx context.Context) error {
 		if err := wire.Decode(objects[0].Value, table); err != nil {
 			return err
 		}
+		table.AddDeletedNames(r.metadata.consumerTable)
 		for _, consumer := range r.metadata.consumers {
 			table.Consumers = slices.DeleteFunc(table.Consumers, func(c *wire.Consumer) bool { return c.Name == consumer.Name })
 			table.Consumers = append(table.Consumers, NewExpiredConsumer(consumer))
@@ -49,7 +50,7 @@ func (r *restorer) restoreConsumers(ctx context.Context) error {
 		slices.SortFunc(table.Consumers, func(a, b *wire.Consumer) int { return strings.Compare(a.Name, b.Name) })
 		return errors.Join(tx.Put(keyspace.ConsumerTableKey, wire.Encode(table)), tx.Put(keyspace.ConsumerDefinitionsKey, nil))
 	})
-	if err != nil {
+	if err != nil || len(r.metadata.consumers) == 0 {
 		return err
 	}
 	r.progress.Report(DescribeExpiredConsumers("the restored", r.metadata.consumers))

@@ -32,6 +32,7 @@ type backupMetadata struct {
 	entities      *wire.Metadata
 	moduleObjects map[string][]byte // values by key
 	consumers     []*wire.Consumer
+	consumerTable *wire.ConsumerTable // for its deleted names
 }
 
 // readMetadata reads a whole backup, and fails unless it is intact.
@@ -67,7 +68,7 @@ func readMetadata(input io.Reader, progress Progress) (*wire.BackupSummary, back
 func (m *backupMetadata) addObject(object *wire.SnapshotObject) error {
 	if object.Key == keyspace.ConsumerTableKey {
 		table, err := DecodeConsumerTable(object)
-		m.consumers = slices.DeleteFunc(table.GetConsumers(), (*wire.Consumer).GetIsBackup)
+		m.consumerTable, m.consumers = table, slices.DeleteFunc(table.GetConsumers(), (*wire.Consumer).GetIsBackup)
 		return err
 	}
 	decoded, err := decodeObject(object)

@@ -88,6 +88,9 @@ func (r *restorer) run(ctx context.Context, input io.ReadSeeker) error {
 		return err
 	}
 	if !state.IsComplete {
+		err = r.succeedSource(ctx)
+	}
+	if err == nil && !state.IsComplete {
 		err = r.writeIndexedObjects(ctx, input, state.RestoredCount)
 	}
 	if err == nil && !state.IsComplete { // after step 6, an operator may have dropped an index

@@ -78,7 +78,7 @@ func (p *plannedSwitch) fencePrimary(ctx context.Context, layout *wire.Layout) e
 	if err := p.store.storePrimary(ctx, p.layout, layout.DescribeAsRemote()); err != nil { // for its unfenced clusters
 		return err
 	}
-	if err := p.checkIndexes(ctx); err != nil {
+	if err := errors.Join(checkCommitClockSupport(p.layout), p.checkIndexes(ctx)); err != nil {
 		return err
 	}
 	started, err := startReplicator(ctx, p.store, func(string) {})

@@ -1,13 +1,13 @@
 // Package committime defines the times that order commits (rules H1 to H4), and the hybrid logical clock
 // that assigns them.
 //
-// The clock is never behind cluster time. It runs ahead after several votes in one microsecond, and after
-// a restart. That difference is never added to cluster time, which would shorten every retention period.
+// The clock is never behind its base, which is cluster time plus the jumps of H13. It runs ahead after several votes in one
+// microsecond, and after a restart. Neither is added to cluster time, which would shorten every retention period.
 package committime
 
 import "time"
 
-// Time has a microsecond of cluster time in its upper bits, and a depth in its lower depthBits (H2).
+// Time has a microsecond of the commit clock in its upper bits, and a depth in its lower depthBits (H2).
 // Zero is the time of a vote in a data directory of cluster version 1.
 type Time = uint64
 
@@ -16,10 +16,10 @@ const (
 	maxDepth  = 1<<depthBits - 1
 )
 
-// FromMicroseconds returns the first Time of a microsecond of cluster time.
-func FromMicroseconds(clusterTime uint64) Time { return clusterTime << depthBits }
+// FromMicroseconds returns the first Time of a microsecond.
+func FromMicroseconds(microseconds uint64) Time { return microseconds << depthBits }
 
-// ToMicroseconds returns the microsecond of cluster time that contains t.
+// ToMicroseconds returns the microsecond that contains t.
 func ToMicroseconds(t Time) uint64 { return t >> depthBits }
 
 // ToVersion returns the version of the bodies that the vote at index writes, given its logged time. A move
@@ -72,9 +72,9 @@ func (c *Clock) Merge(other Clock) {
 	c.ObserveCommit(other.highestCommit)
 }
 
-// Advance returns a time whose microsecond is at least clusterTime, and exceeds that of every time that
+// Advance returns a time whose microsecond is at least base, and exceeds that of every time that
 // the clock knows (H2).
-func (c *Clock) Advance(clusterTime uint64) Time {
-	c.highest = max(RoundUp(c.highest)+1, FromMicroseconds(clusterTime))
+func (c *Clock) Advance(base uint64) Time {
+	c.highest = max(RoundUp(c.highest)+1, FromMicroseconds(base))
 	return c.highest
 }

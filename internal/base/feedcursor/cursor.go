@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"strings"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/committime"
 )
@@ -50,29 +51,48 @@ func (c Cursor) GetCompleteTime() committime.Time {
 	return max(c.Time, 1) - 1
 }
 
-const encodedBytes = 34
+const (
+	encodedBytes = 34
+	// successorMark sorts after every digit of encoding.
+	successorMark = "w"
+)
 
-// encoding keeps the order of bytes, so the texts of one cluster sort as its cursors do.
+// encoding keeps the order of bytes.
 var encoding = base32.NewEncoding("0123456789abcdefghijklmnopqrstuv").WithPadding(base32.NoPadding)
 
-// Format returns the text of c, which is valid only in the cluster with the given ID.
+// Format returns the text of c, which is valid only in the cluster with the given ID. Texts sort as their cursors do: those of one
+// cluster, and from committime.FirstSuccessorTime on those of all clusters, because the ID then comes last (H13).
 func (c Cursor) Format(clusterID uint64) string {
-	data := make([]byte, 0, encodedBytes)
-	for _, field := range [...]uint64{clusterID, c.Time, c.AttemptTime, c.AttemptNonce} {
+	isSuccessor, data := c.Time >= committime.FirstSuccessorTime, make([]byte, 0, encodedBytes)
+	if !isSuccessor {
+		data = binary.BigEndian.AppendUint64(data, clusterID)
+	}
+	for _, field := range [...]uint64{c.Time, c.AttemptTime, c.AttemptNonce} {
 		data = binary.BigEndian.AppendUint64(data, field)
 	}
-	return encoding.EncodeToString(binary.BigEndian.AppendUint16(data, c.Member))
+	if data = binary.BigEndian.AppendUint16(data, c.Member); isSuccessor {
+		return successorMark + encoding.EncodeToString(binary.BigEndian.AppendUint64(data, clusterID))
+	}
+	return encoding.EncodeToString(data)
 }
 
 // Parse reverses Format.
 func Parse(text string) (c Cursor, clusterID uint64, err error) {
 	var data []byte
-	if len(text) == encoding.EncodedLen(encodedBytes) {
-		data, err = encoding.DecodeString(text)
+	digits, isSuccessor := strings.CutPrefix(text, successorMark)
+	if len(digits) == encoding.EncodedLen(encodedBytes) {
+		data, err = encoding.DecodeString(digits)
 	}
-	getField := func(index int) uint64 { return binary.BigEndian.Uint64(data[8*index:]) }
-	if err != nil || len(data) != encodedBytes || getField(1) > math.MaxInt64 {
-		return Cursor{}, 0, fmt.Errorf("%.80q is not a cursor of the change feed, %q or %q", text, Earliest, Latest)
+	if err == nil && len(data) == encodedBytes {
+		id, position := data[:8], data[8:]
+		if isSuccessor {
+			id, position = data[encodedBytes-8:], data
+		}
+		getField := func(index int) uint64 { return binary.BigEndian.Uint64(position[8*index:]) }
+		c = Cursor{getField(0), getField(1), getField(2), binary.BigEndian.Uint16(position[24:])}
+		if c.Time <= math.MaxInt64 && isSuccessor == (c.Time >= committime.FirstSuccessorTime) {
+			return c, binary.BigEndian.Uint64(id), nil
+		}
 	}
-	return Cursor{getField(1), getField(2), getField(3), binary.BigEndian.Uint16(data[32:])}, getField(0), nil
+	return Cursor{}, 0, fmt.Errorf("%.80q is not a cursor of the change feed, %q or %q", text, Earliest, Latest)
 }

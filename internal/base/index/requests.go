@@ -14,7 +14,8 @@ const maxNameChanges = 1024
 // request counts even if it changes nothing or fails. That fences its own copies, and earlier requests about its name.
 func (r Registry) ApplyRequest(request *wire.IndexRequest, clusterVersion wire.ClusterVersion) (id uint64, isOutdated bool, failure *wire.Failure) {
 	name, _ := request.GetChangedName()
-	last := r.findNameChange(name)
+	nameHash := keyspace.HashKey(name)
+	last := r.findNameChange(nameHash)
 	if expected := request.ExpectedChangeCount; expected != nil && (*expected < max(last.GetChangeCount(), r.getUnlistedChangeCount()) || *expected > r.ChangeCount) {
 		return 0, true, nil
 	}
@@ -34,16 +35,15 @@ func (r Registry) ApplyRequest(request *wire.IndexRequest, clusterVersion wire.C
 	default:
 		id, failure = r.SetExpiryPaused(name, request.PauseExpiry != nil)
 	}
-	r.recordNameChange(name, request.Drop != nil)
+	r.recordNameChange(nameHash, request.Drop != nil)
 	return id, false, failure
 }
 
 // InvalidateRequests makes every request in flight outdated.
 func (r Registry) InvalidateRequests() { r.ChangeCount++ }
 
-// findNameChange returns nil if name is not listed.
-func (r Registry) findNameChange(name string) *wire.IndexNameChange {
-	nameHash := keyspace.HashKey(name)
+// findNameChange returns nil if nameHash is not listed.
+func (r Registry) findNameChange(nameHash uint64) *wire.IndexNameChange {
 	return findElement(r.NameChanges, func(change *wire.IndexNameChange) bool { return change.NameHash == nameHash })
 }
 
@@ -56,12 +56,12 @@ func (r Registry) getUnlistedChangeCount() uint64 {
 	return r.UnlistedChangeCount
 }
 
-func (r Registry) recordNameChange(name string, isDrop bool) {
-	last := r.findNameChange(name)
+func (r Registry) recordNameChange(nameHash uint64, isDrop bool) {
+	last := r.findNameChange(nameHash)
 	r.UnlistedChangeCount = r.getUnlistedChangeCount()
 	r.ChangeCount++
 	r.NameChanges = append(slices.DeleteFunc(r.NameChanges, func(change *wire.IndexNameChange) bool { return change == last }), &wire.IndexNameChange{
-		NameHash: keyspace.HashKey(name), ChangeCount: r.ChangeCount, WasDropped: isDrop || last.GetWasDropped() || last == nil && r.HasUnlistedDrop,
+		NameHash: nameHash, ChangeCount: r.ChangeCount, WasDropped: isDrop || last.GetWasDropped() || last == nil && r.HasUnlistedDrop,
 	})
 	if len(r.NameChanges) > maxNameChanges {
 		oldest := r.NameChanges[0]

@@ -104,6 +104,7 @@ type AdminRequest struct {
 	Restore             *RestoreRequest        `protobuf:"bytes,41,opt,name=restore,proto3" json:"restore,omitempty"`                                                    // the response has the layout
 	Promote             *Promotion             `protobuf:"bytes,300,opt,name=promote,proto3" json:"promote,omitempty"`                                                   // from cluster version 3; the response has the layout
 	ChangeClusterRole   *ClusterRoleChange     `protobuf:"bytes,310,opt,name=change_cluster_role,json=changeClusterRole,proto3" json:"change_cluster_role,omitempty"`    // the response has the layout
+	RaiseCommitClock    uint64                 `protobuf:"varint,330,opt,name=raise_commit_clock,json=raiseCommitClock,proto3" json:"raise_commit_clock,omitempty"`      // from cluster version 4: the least base, in microseconds; the response has the layout
 	Fence               *RemoteCluster         `protobuf:"bytes,311,opt,name=fence,proto3" json:"fence,omitempty"`                                                       // the receiver saves it in its layout, without a quorum
 	SetChangeRetention  *ChangeRetention       `protobuf:"bytes,170,opt,name=set_change_retention,json=setChangeRetention,proto3" json:"set_change_retention,omitempty"` // an empty one ends the retention; the response has the layout
 	// Modifies drain, undrain, prefer_zones and set_change_retention. If set, the request changes only a layout with this
@@ -339,6 +340,13 @@ func (x *AdminRequest) GetChangeClusterRole() *ClusterRoleChange {
 		return x.ChangeClusterRole
 	}
 	return nil
+}
+
+func (x *AdminRequest) GetRaiseCommitClock() uint64 {
+	if x != nil {
+		return x.RaiseCommitClock
+	}
+	return 0
 }
 
 func (x *AdminRequest) GetFence() *RemoteCluster {
@@ -1431,7 +1439,7 @@ var File_qgraph_wire_v1_admin_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1aqgraph/wire/v1/admin.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/function.proto\x1a\x1bqgraph/wire/v1/layout.proto\x1a\x1dqgraph/wire/v1/metadata.proto\x1a\x1cqgraph/wire/v1/standby.proto\"\x9c\x0e\n" +
+	"\x1aqgraph/wire/v1/admin.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/function.proto\x1a\x1bqgraph/wire/v1/layout.proto\x1a\x1dqgraph/wire/v1/metadata.proto\x1a\x1cqgraph/wire/v1/standby.proto\"\xcb\x0e\n" +
 	"\fAdminRequest\x12*\n" +
 	"\x04init\x18\x01 \x01(\v2\x16.qgraph.wire.v1.LayoutR\x04init\x12N\n" +
 	"\x14exchange_revocations\x18< \x01(\v2\x1b.qgraph.wire.v1.RevocationsR\x13exchangeRevocations\x12M\n" +
@@ -1463,7 +1471,8 @@ const file_qgraph_wire_v1_admin_proto_rawDesc = "" +
 	"\x0fprepare_version\x18( \x01(\rR\x0eprepareVersion\x128\n" +
 	"\arestore\x18) \x01(\v2\x1e.qgraph.wire.v1.RestoreRequestR\arestore\x124\n" +
 	"\apromote\x18\xac\x02 \x01(\v2\x19.qgraph.wire.v1.PromotionR\apromote\x12R\n" +
-	"\x13change_cluster_role\x18\xb6\x02 \x01(\v2!.qgraph.wire.v1.ClusterRoleChangeR\x11changeClusterRole\x124\n" +
+	"\x13change_cluster_role\x18\xb6\x02 \x01(\v2!.qgraph.wire.v1.ClusterRoleChangeR\x11changeClusterRole\x12-\n" +
+	"\x12raise_commit_clock\x18\xca\x02 \x01(\x04R\x10raiseCommitClock\x124\n" +
 	"\x05fence\x18\xb7\x02 \x01(\v2\x1d.qgraph.wire.v1.RemoteClusterR\x05fence\x12R\n" +
 	"\x14set_change_retention\x18\xaa\x01 \x01(\v2\x1f.qgraph.wire.v1.ChangeRetentionR\x12setChangeRetention\x128\n" +
 	"\x15expected_change_count\x18\xb5\x01 \x01(\x04H\x00R\x13expectedChangeCount\x88\x01\x01\x12@\n" +

@@ -52,6 +52,7 @@ func (m *AdminRequest) CloneVT() *AdminRequest {
 	r.Restore = m.Restore.CloneVT()
 	r.Promote = m.Promote.CloneVT()
 	r.ChangeClusterRole = m.ChangeClusterRole.CloneVT()
+	r.RaiseCommitClock = m.RaiseCommitClock
 	r.Fence = m.Fence.CloneVT()
 	r.SetChangeRetention = m.SetChangeRetention.CloneVT()
 	r.StartDigest = m.StartDigest.CloneVT()
@@ -479,6 +480,13 @@ func (m *AdminRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RaiseCommitClock != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RaiseCommitClock))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.PreferZones != nil {
 		size, err := m.PreferZones.MarshalToSizedBufferVT(dAtA[:i])
@@ -2084,6 +2092,9 @@ func (m *AdminRequest) SizeVT() (n int) {
 		l = m.PreferZones.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RaiseCommitClock != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RaiseCommitClock))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3539,6 +3550,25 @@ func (m *AdminRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 330:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RaiseCommitClock", wireType)
+			}
+			m.RaiseCommitClock = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RaiseCommitClock |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -30,10 +30,11 @@ type Layout struct {
 	Restore            *Restore               `protobuf:"bytes,40,opt,name=restore,proto3" json:"restore,omitempty"`                                                            // the last restore into this cluster, if any
 	AncestorClusterIds []uint64               `protobuf:"fixed64,41,rep,packed,name=ancestor_cluster_ids,json=ancestorClusterIds,proto3" json:"ancestor_cluster_ids,omitempty"` // the cluster whose backup was restored, and then its ancestors
 	ClusterRole        *ClusterRole           `protobuf:"bytes,310,opt,name=cluster_role,json=clusterRole,proto3" json:"cluster_role,omitempty"`
-	Fence              *RemoteCluster         `protobuf:"bytes,311,opt,name=fence,proto3" json:"fence,omitempty"`                                         // a cluster that was promoted in place of this one; it applies while its term is the higher
-	PreferredZones     []string               `protobuf:"bytes,320,rep,name=preferred_zones,json=preferredZones,proto3" json:"preferred_zones,omitempty"` // from cluster version 3: the order in which plans list each replica set
-	FaultTolerance     uint32                 `protobuf:"varint,3,opt,name=fault_tolerance,json=faultTolerance,proto3" json:"fault_tolerance,omitempty"`  // F: a replica set has 2F+1 servers
-	Servers            []*ServerInfo          `protobuf:"bytes,4,rep,name=servers,proto3" json:"servers,omitempty"`                                       // ascending by id; an id is positive and never reused
+	Fence              *RemoteCluster         `protobuf:"bytes,311,opt,name=fence,proto3" json:"fence,omitempty"`                                                 // a cluster that was promoted in place of this one; it applies while its term is the higher
+	CommitClockJumps   []*CommitClockJump     `protobuf:"bytes,330,rep,name=commit_clock_jumps,json=commitClockJumps,proto3" json:"commit_clock_jumps,omitempty"` // from cluster version 4: the latest ones, ascending
+	PreferredZones     []string               `protobuf:"bytes,320,rep,name=preferred_zones,json=preferredZones,proto3" json:"preferred_zones,omitempty"`         // from cluster version 3: the order in which plans list each replica set
+	FaultTolerance     uint32                 `protobuf:"varint,3,opt,name=fault_tolerance,json=faultTolerance,proto3" json:"fault_tolerance,omitempty"`          // F: a replica set has 2F+1 servers
+	Servers            []*ServerInfo          `protobuf:"bytes,4,rep,name=servers,proto3" json:"servers,omitempty"`                                               // ascending by id; an id is positive and never reused
 	Shards             []*ReplicaSet          `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
 	Forgotten          []uint32               `protobuf:"varint,6,rep,packed,name=forgotten,proto3" json:"forgotten,omitempty"`                      // ascending
 	LastServerId       uint32                 `protobuf:"varint,7,opt,name=last_server_id,json=lastServerId,proto3" json:"last_server_id,omitempty"` // the highest id ever assigned, if a server has been removed
@@ -120,6 +121,13 @@ func (x *Layout) GetClusterRole() *ClusterRole {
 func (x *Layout) GetFence() *RemoteCluster {
 	if x != nil {
 		return x.Fence
+	}
+	return nil
+}
+
+func (x *Layout) GetCommitClockJumps() []*CommitClockJump {
+	if x != nil {
+		return x.CommitClockJumps
 	}
 	return nil
 }
@@ -665,6 +673,59 @@ func (x *Plan) GetShards() []*ReplicaSet {
 	return nil
 }
 
+// CommitClockJump lets a cluster's commit times exceed those of the clusters that it replaces (H13). Both fields are microseconds.
+type CommitClockJump struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterTime   uint64                 `protobuf:"varint,1,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
+	CommitTime    uint64                 `protobuf:"varint,2,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"` // the base of the commit clock at cluster_time
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitClockJump) Reset() {
+	*x = CommitClockJump{}
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitClockJump) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitClockJump) ProtoMessage() {}
+
+func (x *CommitClockJump) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitClockJump.ProtoReflect.Descriptor instead.
+func (*CommitClockJump) Descriptor() ([]byte, []int) {
+	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *CommitClockJump) GetClusterTime() uint64 {
+	if x != nil {
+		return x.ClusterTime
+	}
+	return 0
+}
+
+func (x *CommitClockJump) GetCommitTime() uint64 {
+	if x != nil {
+		return x.CommitTime
+	}
+	return 0
+}
+
 // Outage is a server that is down, partitioned or not voting in its shards. It survives a change of controller.
 type Outage struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -677,7 +738,7 @@ type Outage struct {
 
 func (x *Outage) Reset() {
 	*x = Outage{}
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[7]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +750,7 @@ func (x *Outage) String() string {
 func (*Outage) ProtoMessage() {}
 
 func (x *Outage) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[7]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +763,7 @@ func (x *Outage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outage.ProtoReflect.Descriptor instead.
 func (*Outage) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{7}
+	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Outage) GetServer() uint32 {
@@ -736,7 +797,7 @@ type Voter struct {
 
 func (x *Voter) Reset() {
 	*x = Voter{}
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +809,7 @@ func (x *Voter) String() string {
 func (*Voter) ProtoMessage() {}
 
 func (x *Voter) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +822,7 @@ func (x *Voter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voter.ProtoReflect.Descriptor instead.
 func (*Voter) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{8}
+	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Voter) GetServer() uint32 {
@@ -789,7 +850,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +862,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +875,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{9}
+	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Configuration) GetVoters() []*Voter {
@@ -841,7 +902,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +914,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +927,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{10}
+	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Ballot) GetRound() uint64 {
@@ -919,7 +980,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[11]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +992,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[11]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1005,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{11}
+	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *NodeStatus) GetServer() uint32 {
@@ -1141,7 +1202,7 @@ type Contacts struct {
 
 func (x *Contacts) Reset() {
 	*x = Contacts{}
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1214,7 @@ func (x *Contacts) String() string {
 func (*Contacts) ProtoMessage() {}
 
 func (x *Contacts) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1227,7 @@ func (x *Contacts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contacts.ProtoReflect.Descriptor instead.
 func (*Contacts) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{12}
+	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Contacts) GetServers() []uint32 {
@@ -1206,7 +1267,7 @@ type KeyConflict struct {
 
 func (x *KeyConflict) Reset() {
 	*x = KeyConflict{}
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[13]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1279,7 @@ func (x *KeyConflict) String() string {
 func (*KeyConflict) ProtoMessage() {}
 
 func (x *KeyConflict) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[13]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1292,7 @@ func (x *KeyConflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyConflict.ProtoReflect.Descriptor instead.
 func (*KeyConflict) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{13}
+	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *KeyConflict) GetKey() string {
@@ -1291,7 +1352,7 @@ type PrincipalLoad struct {
 
 func (x *PrincipalLoad) Reset() {
 	*x = PrincipalLoad{}
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[14]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1364,7 @@ func (x *PrincipalLoad) String() string {
 func (*PrincipalLoad) ProtoMessage() {}
 
 func (x *PrincipalLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[14]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1377,7 @@ func (x *PrincipalLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrincipalLoad.ProtoReflect.Descriptor instead.
 func (*PrincipalLoad) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{14}
+	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PrincipalLoad) GetPrincipal() string {
@@ -1388,7 +1449,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[15]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1461,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[15]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1474,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{15}
+	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReplicaStatus) GetShard() uint32 {
@@ -1556,7 +1617,7 @@ type PendingAttempt struct {
 
 func (x *PendingAttempt) Reset() {
 	*x = PendingAttempt{}
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[16]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1629,7 @@ func (x *PendingAttempt) String() string {
 func (*PendingAttempt) ProtoMessage() {}
 
 func (x *PendingAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[16]
+	mi := &file_qgraph_wire_v1_layout_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1642,7 @@ func (x *PendingAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingAttempt.ProtoReflect.Descriptor instead.
 func (*PendingAttempt) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{16}
+	return file_qgraph_wire_v1_layout_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PendingAttempt) GetAttemptTime() uint64 {
@@ -1630,7 +1691,7 @@ var File_qgraph_wire_v1_layout_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\n" +
-	"\x1bqgraph/wire/v1/layout.proto\x12\x0eqgraph.wire.v1\x1a\x19qgraph/wire/v1/feed.proto\x1a\x1cqgraph/wire/v1/standby.proto\"\xcb\a\n" +
+	"\x1bqgraph/wire/v1/layout.proto\x12\x0eqgraph.wire.v1\x1a\x19qgraph/wire/v1/feed.proto\x1a\x1cqgraph/wire/v1/standby.proto\"\x9b\b\n" +
 	"\x06Layout\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
@@ -1638,7 +1699,8 @@ const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\arestore\x18( \x01(\v2\x17.qgraph.wire.v1.RestoreR\arestore\x120\n" +
 	"\x14ancestor_cluster_ids\x18) \x03(\x06R\x12ancestorClusterIds\x12?\n" +
 	"\fcluster_role\x18\xb6\x02 \x01(\v2\x1b.qgraph.wire.v1.ClusterRoleR\vclusterRole\x124\n" +
-	"\x05fence\x18\xb7\x02 \x01(\v2\x1d.qgraph.wire.v1.RemoteClusterR\x05fence\x12(\n" +
+	"\x05fence\x18\xb7\x02 \x01(\v2\x1d.qgraph.wire.v1.RemoteClusterR\x05fence\x12N\n" +
+	"\x12commit_clock_jumps\x18\xca\x02 \x03(\v2\x1f.qgraph.wire.v1.CommitClockJumpR\x10commitClockJumps\x12(\n" +
 	"\x0fpreferred_zones\x18\xc0\x02 \x03(\tR\x0epreferredZones\x12'\n" +
 	"\x0ffault_tolerance\x18\x03 \x01(\rR\x0efaultTolerance\x124\n" +
 	"\aservers\x18\x04 \x03(\v2\x1a.qgraph.wire.v1.ServerInfoR\aservers\x122\n" +
@@ -1692,7 +1754,11 @@ const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\aservers\x18\x01 \x03(\rR\aservers\"_\n" +
 	"\x04Plan\x12#\n" +
 	"\rinputs_digest\x18\x01 \x01(\x06R\finputsDigest\x122\n" +
-	"\x06shards\x18\x02 \x03(\v2\x1a.qgraph.wire.v1.ReplicaSetR\x06shards\"q\n" +
+	"\x06shards\x18\x02 \x03(\v2\x1a.qgraph.wire.v1.ReplicaSetR\x06shards\"U\n" +
+	"\x0fCommitClockJump\x12!\n" +
+	"\fcluster_time\x18\x01 \x01(\x04R\vclusterTime\x12\x1f\n" +
+	"\vcommit_time\x18\x02 \x01(\x04R\n" +
+	"commitTime\"q\n" +
 	"\x06Outage\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\x1d\n" +
 	"\n" +
@@ -1815,7 +1881,7 @@ func file_qgraph_wire_v1_layout_proto_rawDescGZIP() []byte {
 	return file_qgraph_wire_v1_layout_proto_rawDescData
 }
 
-var file_qgraph_wire_v1_layout_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_qgraph_wire_v1_layout_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_qgraph_wire_v1_layout_proto_goTypes = []any{
 	(*Layout)(nil),          // 0: qgraph.wire.v1.Layout
 	(*Role)(nil),            // 1: qgraph.wire.v1.Role
@@ -1824,56 +1890,58 @@ var file_qgraph_wire_v1_layout_proto_goTypes = []any{
 	(*Restore)(nil),         // 4: qgraph.wire.v1.Restore
 	(*ReplicaSet)(nil),      // 5: qgraph.wire.v1.ReplicaSet
 	(*Plan)(nil),            // 6: qgraph.wire.v1.Plan
-	(*Outage)(nil),          // 7: qgraph.wire.v1.Outage
-	(*Voter)(nil),           // 8: qgraph.wire.v1.Voter
-	(*Configuration)(nil),   // 9: qgraph.wire.v1.Configuration
-	(*Ballot)(nil),          // 10: qgraph.wire.v1.Ballot
-	(*NodeStatus)(nil),      // 11: qgraph.wire.v1.NodeStatus
-	(*Contacts)(nil),        // 12: qgraph.wire.v1.Contacts
-	(*KeyConflict)(nil),     // 13: qgraph.wire.v1.KeyConflict
-	(*PrincipalLoad)(nil),   // 14: qgraph.wire.v1.PrincipalLoad
-	(*ReplicaStatus)(nil),   // 15: qgraph.wire.v1.ReplicaStatus
-	(*PendingAttempt)(nil),  // 16: qgraph.wire.v1.PendingAttempt
-	nil,                     // 17: qgraph.wire.v1.NodeStatus.LastBatchTimesEntry
-	nil,                     // 18: qgraph.wire.v1.NodeStatus.CountersEntry
-	nil,                     // 19: qgraph.wire.v1.NodeStatus.GaugesEntry
-	nil,                     // 20: qgraph.wire.v1.NodeStatus.IndexWarningsEntry
-	(*ClusterRole)(nil),     // 21: qgraph.wire.v1.ClusterRole
-	(*RemoteCluster)(nil),   // 22: qgraph.wire.v1.RemoteCluster
-	(*Consumer)(nil),        // 23: qgraph.wire.v1.Consumer
-	(*StandbyProgress)(nil), // 24: qgraph.wire.v1.StandbyProgress
+	(*CommitClockJump)(nil), // 7: qgraph.wire.v1.CommitClockJump
+	(*Outage)(nil),          // 8: qgraph.wire.v1.Outage
+	(*Voter)(nil),           // 9: qgraph.wire.v1.Voter
+	(*Configuration)(nil),   // 10: qgraph.wire.v1.Configuration
+	(*Ballot)(nil),          // 11: qgraph.wire.v1.Ballot
+	(*NodeStatus)(nil),      // 12: qgraph.wire.v1.NodeStatus
+	(*Contacts)(nil),        // 13: qgraph.wire.v1.Contacts
+	(*KeyConflict)(nil),     // 14: qgraph.wire.v1.KeyConflict
+	(*PrincipalLoad)(nil),   // 15: qgraph.wire.v1.PrincipalLoad
+	(*ReplicaStatus)(nil),   // 16: qgraph.wire.v1.ReplicaStatus
+	(*PendingAttempt)(nil),  // 17: qgraph.wire.v1.PendingAttempt
+	nil,                     // 18: qgraph.wire.v1.NodeStatus.LastBatchTimesEntry
+	nil,                     // 19: qgraph.wire.v1.NodeStatus.CountersEntry
+	nil,                     // 20: qgraph.wire.v1.NodeStatus.GaugesEntry
+	nil,                     // 21: qgraph.wire.v1.NodeStatus.IndexWarningsEntry
+	(*ClusterRole)(nil),     // 22: qgraph.wire.v1.ClusterRole
+	(*RemoteCluster)(nil),   // 23: qgraph.wire.v1.RemoteCluster
+	(*Consumer)(nil),        // 24: qgraph.wire.v1.Consumer
+	(*StandbyProgress)(nil), // 25: qgraph.wire.v1.StandbyProgress
 }
 var file_qgraph_wire_v1_layout_proto_depIdxs = []int32{
 	4,  // 0: qgraph.wire.v1.Layout.restore:type_name -> qgraph.wire.v1.Restore
-	21, // 1: qgraph.wire.v1.Layout.cluster_role:type_name -> qgraph.wire.v1.ClusterRole
-	22, // 2: qgraph.wire.v1.Layout.fence:type_name -> qgraph.wire.v1.RemoteCluster
-	3,  // 3: qgraph.wire.v1.Layout.servers:type_name -> qgraph.wire.v1.ServerInfo
-	5,  // 4: qgraph.wire.v1.Layout.shards:type_name -> qgraph.wire.v1.ReplicaSet
-	6,  // 5: qgraph.wire.v1.Layout.plan:type_name -> qgraph.wire.v1.Plan
-	7,  // 6: qgraph.wire.v1.Layout.outages:type_name -> qgraph.wire.v1.Outage
-	1,  // 7: qgraph.wire.v1.Layout.roles:type_name -> qgraph.wire.v1.Role
-	2,  // 8: qgraph.wire.v1.Layout.change_retention:type_name -> qgraph.wire.v1.ChangeRetention
-	5,  // 9: qgraph.wire.v1.Plan.shards:type_name -> qgraph.wire.v1.ReplicaSet
-	8,  // 10: qgraph.wire.v1.Configuration.voters:type_name -> qgraph.wire.v1.Voter
-	8,  // 11: qgraph.wire.v1.Configuration.outgoing:type_name -> qgraph.wire.v1.Voter
-	15, // 12: qgraph.wire.v1.NodeStatus.replicas:type_name -> qgraph.wire.v1.ReplicaStatus
-	17, // 13: qgraph.wire.v1.NodeStatus.last_batch_times:type_name -> qgraph.wire.v1.NodeStatus.LastBatchTimesEntry
-	16, // 14: qgraph.wire.v1.NodeStatus.pending_attempts:type_name -> qgraph.wire.v1.PendingAttempt
-	18, // 15: qgraph.wire.v1.NodeStatus.counters:type_name -> qgraph.wire.v1.NodeStatus.CountersEntry
-	19, // 16: qgraph.wire.v1.NodeStatus.gauges:type_name -> qgraph.wire.v1.NodeStatus.GaugesEntry
-	14, // 17: qgraph.wire.v1.NodeStatus.principal_loads:type_name -> qgraph.wire.v1.PrincipalLoad
-	23, // 18: qgraph.wire.v1.NodeStatus.consumers:type_name -> qgraph.wire.v1.Consumer
-	20, // 19: qgraph.wire.v1.NodeStatus.index_warnings:type_name -> qgraph.wire.v1.NodeStatus.IndexWarningsEntry
-	24, // 20: qgraph.wire.v1.NodeStatus.standby_progress:type_name -> qgraph.wire.v1.StandbyProgress
-	13, // 21: qgraph.wire.v1.NodeStatus.conflicts:type_name -> qgraph.wire.v1.KeyConflict
-	12, // 22: qgraph.wire.v1.NodeStatus.contacts:type_name -> qgraph.wire.v1.Contacts
-	9,  // 23: qgraph.wire.v1.ReplicaStatus.configuration:type_name -> qgraph.wire.v1.Configuration
-	10, // 24: qgraph.wire.v1.ReplicaStatus.last_ballot:type_name -> qgraph.wire.v1.Ballot
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	22, // 1: qgraph.wire.v1.Layout.cluster_role:type_name -> qgraph.wire.v1.ClusterRole
+	23, // 2: qgraph.wire.v1.Layout.fence:type_name -> qgraph.wire.v1.RemoteCluster
+	7,  // 3: qgraph.wire.v1.Layout.commit_clock_jumps:type_name -> qgraph.wire.v1.CommitClockJump
+	3,  // 4: qgraph.wire.v1.Layout.servers:type_name -> qgraph.wire.v1.ServerInfo
+	5,  // 5: qgraph.wire.v1.Layout.shards:type_name -> qgraph.wire.v1.ReplicaSet
+	6,  // 6: qgraph.wire.v1.Layout.plan:type_name -> qgraph.wire.v1.Plan
+	8,  // 7: qgraph.wire.v1.Layout.outages:type_name -> qgraph.wire.v1.Outage
+	1,  // 8: qgraph.wire.v1.Layout.roles:type_name -> qgraph.wire.v1.Role
+	2,  // 9: qgraph.wire.v1.Layout.change_retention:type_name -> qgraph.wire.v1.ChangeRetention
+	5,  // 10: qgraph.wire.v1.Plan.shards:type_name -> qgraph.wire.v1.ReplicaSet
+	9,  // 11: qgraph.wire.v1.Configuration.voters:type_name -> qgraph.wire.v1.Voter
+	9,  // 12: qgraph.wire.v1.Configuration.outgoing:type_name -> qgraph.wire.v1.Voter
+	16, // 13: qgraph.wire.v1.NodeStatus.replicas:type_name -> qgraph.wire.v1.ReplicaStatus
+	18, // 14: qgraph.wire.v1.NodeStatus.last_batch_times:type_name -> qgraph.wire.v1.NodeStatus.LastBatchTimesEntry
+	17, // 15: qgraph.wire.v1.NodeStatus.pending_attempts:type_name -> qgraph.wire.v1.PendingAttempt
+	19, // 16: qgraph.wire.v1.NodeStatus.counters:type_name -> qgraph.wire.v1.NodeStatus.CountersEntry
+	20, // 17: qgraph.wire.v1.NodeStatus.gauges:type_name -> qgraph.wire.v1.NodeStatus.GaugesEntry
+	15, // 18: qgraph.wire.v1.NodeStatus.principal_loads:type_name -> qgraph.wire.v1.PrincipalLoad
+	24, // 19: qgraph.wire.v1.NodeStatus.consumers:type_name -> qgraph.wire.v1.Consumer
+	21, // 20: qgraph.wire.v1.NodeStatus.index_warnings:type_name -> qgraph.wire.v1.NodeStatus.IndexWarningsEntry
+	25, // 21: qgraph.wire.v1.NodeStatus.standby_progress:type_name -> qgraph.wire.v1.StandbyProgress
+	14, // 22: qgraph.wire.v1.NodeStatus.conflicts:type_name -> qgraph.wire.v1.KeyConflict
+	13, // 23: qgraph.wire.v1.NodeStatus.contacts:type_name -> qgraph.wire.v1.Contacts
+	10, // 24: qgraph.wire.v1.ReplicaStatus.configuration:type_name -> qgraph.wire.v1.Configuration
+	11, // 25: qgraph.wire.v1.ReplicaStatus.last_ballot:type_name -> qgraph.wire.v1.Ballot
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_layout_proto_init() }
@@ -1889,7 +1957,7 @@ func file_qgraph_wire_v1_layout_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qgraph_wire_v1_layout_proto_rawDesc), len(file_qgraph_wire_v1_layout_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

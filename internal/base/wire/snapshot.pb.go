@@ -157,6 +157,7 @@ type SnapshotRequest struct {
 	Position       uint64 `protobuf:"varint,8,opt,name=position,proto3" json:"position,omitempty"`
 	Cut            uint64 `protobuf:"varint,10,opt,name=cut,proto3" json:"cut,omitempty"`                                             // for RESOLVE
 	ListsLocations bool   `protobuf:"varint,11,opt,name=lists_locations,json=listsLocations,proto3" json:"lists_locations,omitempty"` // for READ_BODIES: only forwarding records and placed bodies, without content
+	BinaryVersion  uint32 `protobuf:"varint,13,opt,name=binary_version,json=binaryVersion,proto3" json:"binary_version,omitempty"`    // the client's, from version 4
 	Owner          string `protobuf:"bytes,12,opt,name=owner,proto3" json:"owner,omitempty"`                                          // set by the session server: the client's name, or empty for an administrator
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -260,6 +261,13 @@ func (x *SnapshotRequest) GetListsLocations() bool {
 		return x.ListsLocations
 	}
 	return false
+}
+
+func (x *SnapshotRequest) GetBinaryVersion() uint32 {
+	if x != nil {
+		return x.BinaryVersion
+	}
+	return 0
 }
 
 func (x *SnapshotRequest) GetOwner() string {
@@ -861,7 +869,8 @@ type BackupSummary struct {
 	StateId            uint64                 `protobuf:"fixed64,42,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`                                           // with as_of_cursor: equal in all backups of that state, whose objects may differ in order
 	AsOfCursor         string                 `protobuf:"bytes,43,opt,name=as_of_cursor,json=asOfCursor,proto3" json:"as_of_cursor,omitempty"`                                  // if it was replayed from an archive: the cursor that selects its state again
 	Indexes            []*CatalogIndex        `protobuf:"bytes,50,rep,name=indexes,proto3" json:"indexes,omitempty"`                                                            // a restore builds their entries again
-	Schemas            []*Schema              `protobuf:"bytes,60,rep,name=schemas,proto3" json:"schemas,omitempty"`                                                            // a restore enforces them once it has written the objects
+	DroppedIndexNames  *DroppedIndexNames     `protobuf:"bytes,55,opt,name=dropped_index_names,json=droppedIndexNames,proto3" json:"dropped_index_names,omitempty"`
+	Schemas            []*Schema              `protobuf:"bytes,60,rep,name=schemas,proto3" json:"schemas,omitempty"` // a restore enforces them once it has written the objects
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -952,11 +961,71 @@ func (x *BackupSummary) GetIndexes() []*CatalogIndex {
 	return nil
 }
 
+func (x *BackupSummary) GetDroppedIndexNames() *DroppedIndexNames {
+	if x != nil {
+		return x.DroppedIndexNames
+	}
+	return nil
+}
+
 func (x *BackupSummary) GetSchemas() []*Schema {
 	if x != nil {
 		return x.Schemas
 	}
 	return nil
+}
+
+// DroppedIndexNames is what a restore or a standby takes over from IndexRegistry.name_changes.
+type DroppedIndexNames struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	NameHashes      []uint64               `protobuf:"fixed64,1,rep,packed,name=name_hashes,json=nameHashes,proto3" json:"name_hashes,omitempty"`
+	HasUnlistedDrop bool                   `protobuf:"varint,2,opt,name=has_unlisted_drop,json=hasUnlistedDrop,proto3" json:"has_unlisted_drop,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *DroppedIndexNames) Reset() {
+	*x = DroppedIndexNames{}
+	mi := &file_qgraph_wire_v1_snapshot_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DroppedIndexNames) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DroppedIndexNames) ProtoMessage() {}
+
+func (x *DroppedIndexNames) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_wire_v1_snapshot_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DroppedIndexNames.ProtoReflect.Descriptor instead.
+func (*DroppedIndexNames) Descriptor() ([]byte, []int) {
+	return file_qgraph_wire_v1_snapshot_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *DroppedIndexNames) GetNameHashes() []uint64 {
+	if x != nil {
+		return x.NameHashes
+	}
+	return nil
+}
+
+func (x *DroppedIndexNames) GetHasUnlistedDrop() bool {
+	if x != nil {
+		return x.HasUnlistedDrop
+	}
+	return false
 }
 
 // RedoLog has the new states of distinct objects. One without a placement keeps its group.
@@ -971,7 +1040,7 @@ type RedoLog struct {
 
 func (x *RedoLog) Reset() {
 	*x = RedoLog{}
-	mi := &file_qgraph_wire_v1_snapshot_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1052,7 @@ func (x *RedoLog) String() string {
 func (*RedoLog) ProtoMessage() {}
 
 func (x *RedoLog) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_snapshot_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1065,7 @@ func (x *RedoLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoLog.ProtoReflect.Descriptor instead.
 func (*RedoLog) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_qgraph_wire_v1_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RedoLog) GetDeletedKeys() []string {
@@ -1024,7 +1093,7 @@ var File_qgraph_wire_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1dqgraph/wire/v1/snapshot.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/function.proto\x1a\x1aqgraph/wire/v1/index.proto\x1a\x1bqgraph/wire/v1/schema.proto\x1a qgraph/wire/v1/transaction.proto\"\xba\x02\n" +
+	"\x1dqgraph/wire/v1/snapshot.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/function.proto\x1a\x1aqgraph/wire/v1/index.proto\x1a\x1bqgraph/wire/v1/schema.proto\x1a qgraph/wire/v1/transaction.proto\"\xe1\x02\n" +
 	"\x0fSnapshotRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x06R\bsnapshot\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\tR\x05start\x12\x10\n" +
@@ -1036,7 +1105,8 @@ const file_qgraph_wire_v1_snapshot_proto_rawDesc = "" +
 	"\bposition\x18\b \x01(\x04R\bposition\x12\x10\n" +
 	"\x03cut\x18\n" +
 	" \x01(\x04R\x03cut\x12'\n" +
-	"\x0flists_locations\x18\v \x01(\bR\x0elistsLocations\x12\x14\n" +
+	"\x0flists_locations\x18\v \x01(\bR\x0elistsLocations\x12%\n" +
+	"\x0ebinary_version\x18\r \x01(\rR\rbinaryVersion\x12\x14\n" +
 	"\x05owner\x18\f \x01(\tR\x05ownerJ\x04\b\t\x10\n" +
 	"\"\xb9\x02\n" +
 	"\x10SnapshotResponse\x12\x16\n" +
@@ -1090,7 +1160,7 @@ const file_qgraph_wire_v1_snapshot_proto_rawDesc = "" +
 	"\fforwarded_to\x18\x05 \x01(\rR\vforwardedTo\";\n" +
 	"\x0fSnapshotCounter\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x12R\x05value\"\xeb\x02\n" +
+	"\x05value\x18\x02 \x01(\x12R\x05value\"\xbe\x03\n" +
 	"\rBackupSummary\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x06R\bsnapshot\x12\x1d\n" +
 	"\n" +
@@ -1102,8 +1172,13 @@ const file_qgraph_wire_v1_snapshot_proto_rawDesc = "" +
 	"\bstate_id\x18* \x01(\x06R\astateId\x12 \n" +
 	"\fas_of_cursor\x18+ \x01(\tR\n" +
 	"asOfCursor\x126\n" +
-	"\aindexes\x182 \x03(\v2\x1c.qgraph.wire.v1.CatalogIndexR\aindexes\x120\n" +
-	"\aschemas\x18< \x03(\v2\x16.qgraph.wire.v1.SchemaR\aschemasJ\x04\b)\x10*\"\xa9\x01\n" +
+	"\aindexes\x182 \x03(\v2\x1c.qgraph.wire.v1.CatalogIndexR\aindexes\x12Q\n" +
+	"\x13dropped_index_names\x187 \x01(\v2!.qgraph.wire.v1.DroppedIndexNamesR\x11droppedIndexNames\x120\n" +
+	"\aschemas\x18< \x03(\v2\x16.qgraph.wire.v1.SchemaR\aschemasJ\x04\b)\x10*\"`\n" +
+	"\x11DroppedIndexNames\x12\x1f\n" +
+	"\vname_hashes\x18\x01 \x03(\x06R\n" +
+	"nameHashes\x12*\n" +
+	"\x11has_unlisted_drop\x18\x02 \x01(\bR\x0fhasUnlistedDrop\"\xa9\x01\n" +
 	"\aRedoLog\x12!\n" +
 	"\fdeleted_keys\x18\x01 \x03(\tR\vdeletedKeys\x12C\n" +
 	"\rwhole_objects\x18\x02 \x03(\v2\x1e.qgraph.wire.v1.SnapshotObjectR\fwholeObjects\x126\n" +
@@ -1138,7 +1213,7 @@ func file_qgraph_wire_v1_snapshot_proto_rawDescGZIP() []byte {
 }
 
 var file_qgraph_wire_v1_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_qgraph_wire_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_qgraph_wire_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_qgraph_wire_v1_snapshot_proto_goTypes = []any{
 	(SnapshotStep)(0),                // 0: qgraph.wire.v1.SnapshotStep
 	(BarrierStep)(0),                 // 1: qgraph.wire.v1.BarrierStep
@@ -1152,11 +1227,12 @@ var file_qgraph_wire_v1_snapshot_proto_goTypes = []any{
 	(*SnapshotObject)(nil),           // 9: qgraph.wire.v1.SnapshotObject
 	(*SnapshotCounter)(nil),          // 10: qgraph.wire.v1.SnapshotCounter
 	(*BackupSummary)(nil),            // 11: qgraph.wire.v1.BackupSummary
-	(*RedoLog)(nil),                  // 12: qgraph.wire.v1.RedoLog
-	(*FunctionDeployment)(nil),       // 13: qgraph.wire.v1.FunctionDeployment
-	(*Placement)(nil),                // 14: qgraph.wire.v1.Placement
-	(*CatalogIndex)(nil),             // 15: qgraph.wire.v1.CatalogIndex
-	(*Schema)(nil),                   // 16: qgraph.wire.v1.Schema
+	(*DroppedIndexNames)(nil),        // 12: qgraph.wire.v1.DroppedIndexNames
+	(*RedoLog)(nil),                  // 13: qgraph.wire.v1.RedoLog
+	(*FunctionDeployment)(nil),       // 14: qgraph.wire.v1.FunctionDeployment
+	(*Placement)(nil),                // 15: qgraph.wire.v1.Placement
+	(*CatalogIndex)(nil),             // 16: qgraph.wire.v1.CatalogIndex
+	(*Schema)(nil),                   // 17: qgraph.wire.v1.Schema
 }
 var file_qgraph_wire_v1_snapshot_proto_depIdxs = []int32{
 	0,  // 0: qgraph.wire.v1.SnapshotRequest.step:type_name -> qgraph.wire.v1.SnapshotStep
@@ -1166,19 +1242,20 @@ var file_qgraph_wire_v1_snapshot_proto_depIdxs = []int32{
 	2,  // 4: qgraph.wire.v1.ForwardedSnapshotRequest.request:type_name -> qgraph.wire.v1.SnapshotRequest
 	9,  // 5: qgraph.wire.v1.BackupBlock.objects:type_name -> qgraph.wire.v1.SnapshotObject
 	11, // 6: qgraph.wire.v1.BackupBlock.summary:type_name -> qgraph.wire.v1.BackupSummary
-	13, // 7: qgraph.wire.v1.BackupBlock.deployment:type_name -> qgraph.wire.v1.FunctionDeployment
+	14, // 7: qgraph.wire.v1.BackupBlock.deployment:type_name -> qgraph.wire.v1.FunctionDeployment
 	9,  // 8: qgraph.wire.v1.BackupBlock.metadata_objects:type_name -> qgraph.wire.v1.SnapshotObject
 	10, // 9: qgraph.wire.v1.SnapshotObject.counters:type_name -> qgraph.wire.v1.SnapshotCounter
-	14, // 10: qgraph.wire.v1.SnapshotObject.placement:type_name -> qgraph.wire.v1.Placement
-	15, // 11: qgraph.wire.v1.BackupSummary.indexes:type_name -> qgraph.wire.v1.CatalogIndex
-	16, // 12: qgraph.wire.v1.BackupSummary.schemas:type_name -> qgraph.wire.v1.Schema
-	9,  // 13: qgraph.wire.v1.RedoLog.whole_objects:type_name -> qgraph.wire.v1.SnapshotObject
-	9,  // 14: qgraph.wire.v1.RedoLog.bodies:type_name -> qgraph.wire.v1.SnapshotObject
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	15, // 10: qgraph.wire.v1.SnapshotObject.placement:type_name -> qgraph.wire.v1.Placement
+	16, // 11: qgraph.wire.v1.BackupSummary.indexes:type_name -> qgraph.wire.v1.CatalogIndex
+	12, // 12: qgraph.wire.v1.BackupSummary.dropped_index_names:type_name -> qgraph.wire.v1.DroppedIndexNames
+	17, // 13: qgraph.wire.v1.BackupSummary.schemas:type_name -> qgraph.wire.v1.Schema
+	9,  // 14: qgraph.wire.v1.RedoLog.whole_objects:type_name -> qgraph.wire.v1.SnapshotObject
+	9,  // 15: qgraph.wire.v1.RedoLog.bodies:type_name -> qgraph.wire.v1.SnapshotObject
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_snapshot_proto_init() }
@@ -1196,7 +1273,7 @@ func file_qgraph_wire_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qgraph_wire_v1_snapshot_proto_rawDesc), len(file_qgraph_wire_v1_snapshot_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -179,7 +179,7 @@ func (s *Snapshot) sendStep(ctx context.Context, shard int, step wire.SnapshotSt
 		options.LeaderLocation = wire.EncodeLocation(uint32(shard))
 	}
 	response, _, err := s.config.Runtime.Call(ctx, &wire.Request{Operation: &wire.Request_Snapshot{Snapshot: &wire.SnapshotRequest{
-		Snapshot: s.ID, Start: s.config.Start, End: s.config.End, ListsLocations: s.config.ListsLocations,
+		Snapshot: s.ID, Start: s.config.Start, End: s.config.End, ListsLocations: s.config.ListsLocations, BinaryVersion: wire.Version4,
 		Step: step, Shard: uint32(shard), Server: s.pins[shard].server, Pin: s.pins[shard].id, Cut: s.cut, Position: position,
 	}}}, options)
 	return response, err

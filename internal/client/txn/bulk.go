@@ -27,9 +27,17 @@ func (t *Tx) PutEncoded(key string, content []byte) error {
 }
 
 // SendCommitToLeader sends the run's commit to the leader of shard, so that a load does not pass through one session server.
-func SendCommitToLeader(t *Tx, shard uint32) { t.bulkLocation = wire.EncodeLocation(shard) }
+func SendCommitToLeader(t *Tx, shard uint32) { t.bulkLocation = t.encodeHint(shard) }
 
 // ExpectLocation is a hint that the object with key, which the run has written, is on shard.
 func ExpectLocation(t *Tx, key string, shard uint32) {
-	t.entries[t.findOrAddEntry(key)].location = wire.EncodeLocation(shard)
+	t.entries[t.findOrAddEntry(key)].location = t.encodeHint(shard)
+}
+
+// encodeHint returns the unknown location for a shard that the cluster lacks: the caller may have chosen it before a promotion.
+func (t *Tx) encodeHint(shard uint32) uint32 {
+	if shard >= t.sessionServer.ShardCount {
+		return 0
+	}
+	return wire.EncodeLocation(shard)
 }

@@ -41,6 +41,11 @@ func (r *clientTimeRuntime) Call(
 	return response, sent, err
 }
 
+// GetClientTime returns a commit time that all later commits of e in the cluster with clusterID exceed.
+func (e *Engine) GetClientTime(clusterID uint64) uint64 {
+	return e.clientTimes.getClientTime(clusterID).highest.Load()
+}
+
 // observeFrame keeps a live query that is opened later, or a watch that continues, from starting before frame.
 func (r *clientTimeRuntime) observeFrame(clusterID uint64, frame *wire.WatchFrame) {
 	if current := r.current.Load(); current != nil && current.clusterID == clusterID {

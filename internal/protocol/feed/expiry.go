@@ -46,5 +46,5 @@ func (e *expirer) advance() {
 }
 
 func (e *expirer) findExpiryTime(retention *wire.ChangeRetention, clusterTime uint64) committime.Time {
-	return e.Log.FindExpiryTime(retention, clusterTime, e.copier.listRanges())
+	return e.Log.FindExpiryTime(retention, e.Process.Layout, clusterTime, e.copier.listRanges())
 }

@@ -169,7 +169,7 @@ func (r *read) handleFetch(finished *fetch) {
 		r.done(r, nil) // the next read reports the loss
 		return
 	case finished.unretainedTime > after:
-		r.done(r, newExpiryFailure(finished.unretainedTime-after))
+		r.done(r, newExpiryFailure(r.fetcher.Process.Layout.MeasureCommitInterval(after, finished.unretainedTime)))
 		return
 	case isCurrent && r.keyword == "" && (r.position.Time > finished.highestTime && !r.hasAdvanced || r.through.Time > finished.highestTime) && r.endTime == 0:
 		r.done(r, wire.NewFailure(wire.Code_CODE_INVALID, "the cursor is ahead of the cluster's time, so this cluster has not issued it"))
@@ -201,7 +201,7 @@ func (r *read) recordTimes(finished *fetch, isCurrent bool) {
 // still in an outage of the cluster, so the estimate of that wall time is too late rather than too early.
 func (r *read) checkRetainedSince(unretainedTime committime.Time) *wire.Failure {
 	process := r.fetcher.Process
-	retainedSinceUs := process.GetWallTime() - int64(process.GetClusterTime()) + int64(committime.ToMicroseconds(unretainedTime))
+	retainedSinceUs := process.GetWallTime() - int64(process.GetClusterTime()) + int64(process.Layout.ToClusterTime(unretainedTime))
 	if r.requiredSinceUs == 0 || r.requiredSinceUs > retainedSinceUs {
 		return nil
 	}
@@ -213,8 +213,7 @@ func newRetainedSinceFailure(retainedSinceUs int64) *wire.Failure {
 		time.UnixMicro(retainedSinceUs).Add(time.Second).UTC().Format(time.RFC3339), feedcursor.Earliest)
 }
 
-func newExpiryFailure(lostTime committime.Time) *wire.Failure {
-	lost := time.Duration(committime.ToMicroseconds(lostTime)) * time.Microsecond
+func newExpiryFailure(lost time.Duration) *wire.Failure {
 	return wire.NewFailure(wire.Code_CODE_CURSOR_EXPIRED,
 		"the changes of up to %v after the cursor are no longer retained; take the cursor %q, reload the objects from an export, and continue from that cursor",
 		lost.Round(time.Millisecond)+time.Millisecond, feedcursor.Latest)

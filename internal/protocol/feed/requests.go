@@ -113,7 +113,7 @@ func (t versionedTable) applyDeletion(request *wire.FeedRequest, response *wire.
 	case t.isCurrent(name, expectedVersion):
 		t.Consumers = slices.DeleteFunc(t.Consumers, func(c *wire.Consumer) bool { return c == existing })
 		t.recordDeletion(name)
-		response.Version = t.getVersion()
+		response.Version = t.GetVersion()
 	case expectedVersion >= existing.Version: // after a lost response, a client takes CurrentVersion to mean that its consumer is gone
 		return wire.NewFailure(wire.Code_CODE_STALE, "another request about consumer %q has preceded its deletion", name)
 	default:
@@ -157,7 +157,7 @@ func (t versionedTable) applyPut(request *wire.FeedRequest, added *wire.Consumer
 			return failure
 		}
 	}
-	response.Version = t.getVersion()
+	response.Version = t.GetVersion()
 	return nil
 }
 
@@ -222,7 +222,7 @@ func (t *consumerTable) serveList(caller *wire.FeedCaller, reply replyFunc) {
 	t.findCursor(feedcursor.Earliest, func(earliest feedcursor.Cursor, cursorFailure *wire.Failure) {
 		response := new(wire.FeedResponse)
 		readVersion := func(stored *wire.ConsumerTable) *wire.Failure {
-			response.Version = versionedTable{stored}.getVersion()
+			response.Version = versionedTable{stored}.GetVersion()
 			return nil
 		}
 		t.queueEdit(readVersion, replyUnlessFailed(reply, func() {

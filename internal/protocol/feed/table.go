@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/dalmoor-freight/qgraph/internal/base/committime"
 	"github.com/dalmoor-freight/qgraph/internal/base/feedcursor"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -260,7 +259,7 @@ func (t *consumerTable) describeConsumer(partitions []*consumer) *wire.Consumer 
 	if described.IsExpired = c.failure != nil; !described.IsExpired {
 		highest := max(c.table.Process.CommitClock.GetHighestCommitTime(), c.cursor.Time)
 		setStoredCursors(described, t.listCursors(partitions))
-		described.LagMs = committime.ToMicroseconds(highest-c.cursor.Time) / 1000
+		described.LagMs = uint64(t.Process.Layout.MeasureCommitInterval(c.cursor.Time, highest).Milliseconds())
 		described.IsExpired = c.cursor.GetCompleteTime() < c.table.expiredApplicationTime // other shards may have a later one
 	}
 	return described

@@ -7,21 +7,15 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
-// maxDeletedNameCount bounds wire.ConsumerTable.DeletedNames, which every acknowledgement writes again.
-const maxDeletedNameCount = 256
-
 // versionedTable orders the requests about each consumer. Every request that succeeds, or that learns whether its consumer
 // exists, raises the table's version and records that for its name. A request changes a consumer only if it expects at
 // least the version of that name. So neither a delayed copy nor an abandoned request can follow a later one, and
 // requests about other names starve nobody.
 type versionedTable struct{ *wire.ConsumerTable }
 
-// getVersion is never 0, which a request uses for "unknown".
-func (t versionedTable) getVersion() uint64 { return t.ChangeCount + 1 }
-
 func (t versionedTable) raiseVersion() uint64 {
 	t.ChangeCount++
-	return t.getVersion()
+	return t.GetVersion()
 }
 
 // findConsumer returns nil if name is absent.
@@ -46,7 +40,7 @@ func (t versionedTable) getCurrentVersion(name string) uint64 {
 	if existing := t.findConsumer(name); existing != nil {
 		return max(existing.Version, existing.RequestVersion)
 	}
-	return t.getVersion()
+	return t.GetVersion()
 }
 
 // isCurrent reports whether the table has had expectedVersion, and no request about name has followed it.
@@ -55,7 +49,7 @@ func (t versionedTable) isCurrent(name string, expectedVersion uint64) bool {
 	if t.findConsumer(name) != nil {
 		nameVersion = t.getCurrentVersion(name)
 	}
-	return expectedVersion >= nameVersion && expectedVersion <= t.getVersion()
+	return expectedVersion >= nameVersion && expectedVersion <= t.GetVersion()
 }
 
 // mayHaveBeenDeleted reports false only if no request has ever asked to delete name.
@@ -64,23 +58,15 @@ func (t versionedTable) mayHaveBeenDeleted(name string) bool {
 }
 
 // recordDeletion also takes a deletion that has found no consumer.
-func (t versionedTable) recordDeletion(name string) {
-	earlier := t.findDeletion(name)
-	t.DeletedNames = slices.DeleteFunc(t.DeletedNames, func(deleted *wire.DeletedConsumerName) bool { return deleted == earlier })
-	t.DeletedNames = append(t.DeletedNames, &wire.DeletedConsumerName{NameHash: keyspace.HashKey(name), Version: t.raiseVersion()})
-	if len(t.DeletedNames) > maxDeletedNameCount {
-		t.UnlistedVersion, t.HasUnlistedDeletion = max(t.UnlistedVersion, t.DeletedNames[0].Version), true
-		t.DeletedNames = t.DeletedNames[1:]
-	}
-}
+func (t versionedTable) recordDeletion(name string) { t.RecordDeletion(keyspace.HashKey(name)) }
 
 // adoptUnversionedChanges counts the changes of a restore, or of a leader of cluster version 2, as requests that apply now.
 // That leader writes a random number as a consumer's version.
 func (t versionedTable) adoptUnversionedChanges() {
 	if len(t.Version2Deletions) > 0 {
-		t.UnlistedVersion, t.Version2Deletions = t.getVersion(), nil
+		t.UnlistedVersion, t.Version2Deletions = t.GetVersion(), nil
 	}
-	storedVersion := t.getVersion()
+	storedVersion := t.GetVersion()
 	for _, stored := range t.Consumers {
 		if stored.Version == 0 || stored.Version > storedVersion {
 			stored.Version = t.raiseVersion()

@@ -11,12 +11,12 @@ func TestChangesOfAVersion2LeaderOutdateEarlierRequestsAndKeepCursors(t *testing
 	table := versionedTable{&wire.ConsumerTable{ChangeCount: 4, Consumers: []*wire.Consumer{
 		{Name: "deleted", Version: 2}, {Name: "kept", Version: 3, Cursor: "a"}, {Name: "reset", Version: 4},
 	}}}
-	earlierVersion := table.getVersion()
+	earlierVersion := table.GetVersion()
 	table.Consumers = []*wire.Consumer{table.Consumers[1], {Name: "reset", Version: 0x9e3779b97f4a7c15, Cursor: "b"}, {Name: "restored", Cursor: "c"}}
 	table.ChangeCount, table.Version2Deletions = table.ChangeCount+1, []uint64{1}
 
 	table.adoptUnversionedChanges()
-	adoptedVersion := table.getVersion()
+	adoptedVersion := table.GetVersion()
 	table.adoptUnversionedChanges()
 	for name, expectedCursor := range map[string]string{"deleted": "", "kept": "a", "reset": "b", "restored": "c"} {
 		if cursor := table.findConsumer(name).GetCursor(); cursor != expectedCursor {
@@ -30,15 +30,15 @@ func TestChangesOfAVersion2LeaderOutdateEarlierRequestsAndKeepCursors(t *testing
 
 func TestDeletionThatIsNoLongerListedStillOutdatesACreation(t *testing.T) {
 	table := versionedTable{new(wire.ConsumerTable)}
-	earlierVersion := table.getVersion()
+	earlierVersion := table.GetVersion()
 	table.recordDeletion("billing")
 	if table.mayHaveBeenDeleted("other") || !table.isCurrent("other", earlierVersion) {
 		t.Errorf("the deletion of another name has outdated a creation")
 	}
-	for index := range maxDeletedNameCount {
+	for index := range wire.MaxDeletedConsumerCount {
 		table.recordDeletion(fmt.Sprint("other-", index))
 	}
-	if len(table.DeletedNames) != maxDeletedNameCount || table.isCurrent("billing", earlierVersion) || !table.mayHaveBeenDeleted("billing") {
+	if len(table.DeletedNames) != wire.MaxDeletedConsumerCount || table.isCurrent("billing", earlierVersion) || !table.mayHaveBeenDeleted("billing") {
 		t.Errorf("with %d listed names, the deletion of billing is forgotten", len(table.DeletedNames))
 	}
 }

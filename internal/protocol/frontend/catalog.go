@@ -28,6 +28,22 @@ func (cc *catalogCache) adoptCatalog(catalog *wire.IndexCatalog) {
 	}
 }
 
+// translateVersion converts the version of a catalog to that of its wire.IndexedPrefixes, or back. A cluster with ancestors
+// gets their clients, so it mixes its ID in: their prefixes must not pass for its own.
+func (cc *catalogCache) translateVersion(version uint64) uint64 {
+	if layout := cc.process.Layout; version != 0 && len(layout.AncestorClusterIds) > 0 {
+		return version ^ (layout.ClusterId | 1<<63)
+	}
+	return version
+}
+
+// describePrefixes returns what a client needs to know of the current catalog.
+func (cc *catalogCache) describePrefixes() *wire.IndexedPrefixes {
+	prefixes := cc.current.GetPrefixes().CloneVT()
+	prefixes.CatalogVersion = cc.translateVersion(prefixes.CatalogVersion)
+	return prefixes
+}
+
 // reconcileCatalogs updates the older one if failure, which may be nil, reports that a shard has another catalog (H9).
 func (cc *catalogCache) reconcileCatalogs(failure *wire.Failure) {
 	mismatch := failure.GetCatalogMismatch()

@@ -141,7 +141,7 @@ func (h *Frontend) startRequest(op *operation, request *wire.Request) {
 func (h *Frontend) guardRequest(op *operation, request *wire.Request) bool {
 	refuse := func(failure *wire.Failure) {
 		if op.isCommit {
-			op.knownCatalogVersion = request.GetCommit().CatalogVersion
+			op.knownCatalogVersion = h.catalogs.translateVersion(request.GetCommit().CatalogVersion)
 			h.commits.refuseCommit(op, request.GetCommit(), failure)
 		} else {
 			h.finish(op, &wire.Response{Failure: failure})
@@ -207,7 +207,7 @@ func (h *Frontend) finish(op *operation, response *wire.Response) {
 	}
 	h.admission.release(op, response)
 	if op.isCommit && op.knownCatalogVersion != h.catalogs.current.GetVersion() {
-		response.IndexedPrefixes = h.catalogs.current.GetPrefixes()
+		response.IndexedPrefixes = h.catalogs.describePrefixes()
 	}
 	h.sessions.sendResponse(op.session, op.requestID, response)
 }

@@ -102,7 +102,7 @@ func needsSchemaCheck(catalog *index.Catalog, commit *wire.Commit) bool {
 // commit checks the values that commit writes, and then plans and starts it.
 func (cs *commitService) commit(op *operation, commit *wire.Commit) {
 	catalog := cs.catalogs.current
-	op.knownCatalogVersion, op.schemasVersion = commit.CatalogVersion, catalog.GetSource().GetSchemasVersion()
+	op.knownCatalogVersion, op.schemasVersion = cs.catalogs.translateVersion(commit.CatalogVersion), catalog.GetSource().GetSchemasVersion()
 	if !needsSchemaCheck(catalog, commit) {
 		cs.planCommit(op, commit)
 		return
@@ -119,7 +119,7 @@ func (cs *commitService) commit(op *operation, commit *wire.Commit) {
 			cs.refuseEntries(op, commit, relocation.Result{}, new(indexing.Plan), failure)
 		}
 	}
-	cs.schemas.startCheck(schemaCheck{catalog: catalog, commit: commit, isDescribed: commit.CatalogVersion == catalog.GetVersion(), done: done})
+	cs.schemas.startCheck(schemaCheck{catalog: catalog, commit: commit, isDescribed: op.knownCatalogVersion == catalog.GetVersion(), done: done})
 }
 
 // hasOutdatedSchemas reports whether the schemas have changed since the check of op's commit. That must then not get

@@ -5,6 +5,12 @@ import "github.com/dalmoor-freight/qgraph/internal/base/wire"
 // forwardSnapshotRequest passes one step of a snapshot to the server that has the pin, or to the
 // shard's leader if the step needs that. The client repeats a step that gets no answer.
 func (h *Frontend) forwardSnapshotRequest(op *operation, request *wire.SnapshotRequest) {
+	// An older client would give the cut a cursor that sorts before all of this cluster's, so a switch or an archive would lose changes.
+	if request.BinaryVersion < wire.Version4 && len(h.process.Layout.CommitClockJumps) > 0 {
+		h.finish(op, &wire.Response{Failure: wire.NewFailure(wire.Code_CODE_INVALID,
+			"this command cannot compare the cursors of a standby, or of a promoted or restored cluster; upgrade it to the servers' release")})
+		return
+	}
 	if request.Owner = ""; op.session.canRead != nil {
 		request.Owner = op.session.principal
 	}

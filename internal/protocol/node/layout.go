@@ -75,7 +75,7 @@ func (n *Node) mergeLayout(other *wire.Layout) (isChanged bool) {
 	}
 	merged := current.WithForgotten(forgotten)
 	merged.Fence = fence
-	n.process.Layout = merged
+	n.process.SetLayout(merged)
 	n.layoutDigest = computeLayoutDigest(merged)
 	n.informedIncarnations = nil
 	n.env.SaveLayout(merged)

@@ -43,14 +43,27 @@ type State struct {
 // NewState returns the state of a process. The incarnation seeds its random source.
 func NewState(server uint32, incarnation uint64, layout *wire.Layout) *State {
 	random := rand.New(rand.NewPCG(incarnation, uint64(server)))
-	s := &State{Server: server, Incarnation: incarnation, Layout: layout, Now: 1, random: random, lastID: random.Uint64() >> 1}
+	s := &State{Server: server, Incarnation: incarnation, Now: 1, random: random, lastID: random.Uint64() >> 1}
 	s.Scheduler = scheduler.New()
+	s.SetLayout(layout)
 	return s
 }
 
 // AdvanceCommitClock returns a time that exceeds all that the process knows.
 func (s *State) AdvanceCommitClock() committime.Time {
-	return s.CommitClock.Advance(s.GetClusterTime())
+	return s.CommitClock.Advance(s.GetCommitClockBase())
+}
+
+// GetCommitClockBase returns the microsecond with which to compare a commit time or a version.
+func (s *State) GetCommitClockBase() uint64 { return s.Layout.ToCommitClockBase(s.GetClusterTime()) }
+
+// SetLayout also takes the last jump of the commit clock (H13).
+func (s *State) SetLayout(layout *wire.Layout) {
+	if s.Layout = layout; len(layout.GetCommitClockJumps()) > 0 {
+		last := layout.CommitClockJumps[len(layout.CommitClockJumps)-1]
+		s.ObserveClusterTime(last.ClusterTime)
+		s.CommitClock.Observe(committime.FromMicroseconds(last.CommitTime))
+	}
 }
 
 // GetClusterTime returns the microseconds that the cluster has run. It follows the monotonic clock

@@ -11,7 +11,7 @@ type deltaHorizon struct {
 
 func (h *deltaHorizon) recordLoad(version uint64) { h.loadedVersion = max(h.loadedVersion, version) }
 
-// advance takes the cluster time.
+// advance takes the base of the commit clock.
 func (h *deltaHorizon) advance(now uint64) {
 	if h.version != 0 {
 		h.version += (now - h.advancedAt) * 7 / 8

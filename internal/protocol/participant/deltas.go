@@ -246,7 +246,7 @@ func (h *Host) tickDeltas() {
 	for _, n := range h.Executors {
 		n.deltas.expandedBytes = 0
 	}
-	h.deltaHorizon.advance(h.process.GetClusterTime())
+	h.deltaHorizon.advance(h.process.GetCommitClockBase())
 	if h.loadedBaseVersion == 0 {
 		return
 	}

@@ -64,7 +64,7 @@ func (h *Host) isTimeLimitDue() bool {
 
 // raiseTimeLimit returns the time limit of the next batch.
 func (h *Host) raiseTimeLimit() committime.Time {
-	now := max(h.process.CommitClock.GetHighestTime(), committime.FromMicroseconds(h.process.GetClusterTime()))
+	now := max(h.process.CommitClock.GetHighestTime(), committime.FromMicroseconds(h.process.GetCommitClockBase()))
 	h.issuedTimeLimit = max(h.issuedTimeLimit, committime.Add(now, h.getTimeLimitLead()))
 	return h.issuedTimeLimit
 }

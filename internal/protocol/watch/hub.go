@@ -116,7 +116,7 @@ func (h *Hub) HandleRequest(client uint32, request *wire.WatchRequest) *wire.Fai
 	if !w.isLoaded && w.reloadPosition != 0 && request.LoadedPosition == w.reloadPosition {
 		// The client's reads have passed through this server, so its clock is past all that they have seen,
 		// and past every time that their leaders had closed before.
-		w.lowWatermark = max(w.lowWatermark, h.Process.GetClusterTime(), h.readClock())
+		w.lowWatermark = max(w.lowWatermark, h.Process.GetCommitClockBase(), h.readClock())
 		w.isLoaded, w.dueAt = true, 0
 		h.endLoad(w)
 	}

@@ -81,7 +81,7 @@ type liveQuery struct {
 	cut uint64
 	// minCut is above the commit times that the latest watcher's client has seen.
 	minCut uint64
-	// heldSince is the cluster time since which no cut has been published, or 0 if the current one has.
+	// heldSince is the base of the commit clock since which no cut has been published, or 0 if the current one has.
 	heldSince     uint64
 	cutChosenAt   time.Duration
 	frontier      uint64 // as of inspectedAt
@@ -206,20 +206,20 @@ func (q *liveQuery) advance(h *Hub) {
 
 // computeHoldTimeout doubles with each cut that is given up after the first. q.heldSince must not be 0.
 func (q *liveQuery) computeHoldTimeout(h *Hub) time.Duration {
-	heldTime := time.Duration(h.Process.GetClusterTime()-q.heldSince) * time.Microsecond
+	heldTime := time.Duration(h.Process.GetCommitClockBase()-q.heldSince) * time.Microsecond
 	loadTime := min(max(q.loadingAt-q.cutChosenAt, 0), maxLoadTime)
 	return min(max(holdTimeout, heldTime/2), maxHoldTimeout+loadTime)
 }
 
 // isResultOutdated reports whether the published cut is old, as after a long interval, and a current one is about to follow.
 func (q *liveQuery) isResultOutdated(h *Hub) bool {
-	now := h.Process.GetClusterTime()
+	now := h.Process.GetCommitClockBase()
 	return q.result.cut+uint64(maxFrontierLag.Microseconds()) < now && q.heldSince+uint64(holdTimeout.Microseconds()) > now && q.heldSince != 0
 }
 
 func (q *liveQuery) raiseCut(h *Hub, cut uint64) {
 	q.cut, q.cutChosenAt = max(q.cut, cut), h.Process.Now
-	q.heldSince = cmp.Or(q.heldSince, h.Process.GetClusterTime())
+	q.heldSince = cmp.Or(q.heldSince, h.Process.GetCommitClockBase())
 }
 
 // tryCut brings the copies to the cut, and reports whether it has published their result.
@@ -234,7 +234,7 @@ func (q *liveQuery) tryCut(h *Hub) bool {
 			break
 		}
 		h.Process.Counters.LiveQuerySkippedCuts++
-		if h.Process.GetClusterTime()-q.heldSince >= uint64(h.StarvationTimeout.Microseconds()) {
+		if h.Process.GetCommitClockBase()-q.heldSince >= uint64(h.StarvationTimeout.Microseconds()) {
 			q.starvesUntil = h.Process.Now + historyTimeout
 		}
 		q.raiseCut(h, pageTime+1)
@@ -313,7 +313,7 @@ func (q *liveQuery) findProgress(h *Hub) (time uint64, limitingShard uint32) {
 // awaitsOnlyPages reports whether pages were on their way at the last inspectSources, and the leaders of all sources are current.
 func (q *liveQuery) awaitsOnlyPages(h *Hub) bool {
 	isLagging := func(s *source) bool {
-		return h.shards[s.shard].resolvedTime+uint64(maxFrontierLag.Microseconds()) <= h.Process.GetClusterTime()
+		return h.shards[s.shard].resolvedTime+uint64(maxFrontierLag.Microseconds()) <= h.Process.GetCommitClockBase()
 	}
 	return q.loadingAt == q.inspectedAt &&
 		!slices.ContainsFunc(q.ranges, func(s *rangeSource) bool { return isLagging(&s.source) }) &&

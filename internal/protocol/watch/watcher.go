@@ -211,7 +211,7 @@ func (h *Hub) checkProgress(w *watcher) *wire.Failure {
 		frontier, shard = w.cursor.query.findProgress(h)
 	}
 	switch {
-	case frontier+uint64(maxFrontierLag.Microseconds()) > h.Process.GetClusterTime():
+	case frontier+uint64(maxFrontierLag.Microseconds()) > h.Process.GetCommitClockBase():
 		w.stalledSince = 0
 	case w.stalledSince == 0:
 		w.stalledSince = h.Process.Now

@@ -174,6 +174,7 @@ func (c *Controller) editLayoutInStore(ctx context.Context, store Store, edit fu
 		if refusal = edit(edited); refusal != nil || wire.Equal(edited, base) {
 			return nil, nil
 		}
+		c.raiseCommitClockToTerm(edited)
 		edited.Version++
 		return edited.MarshalVT()
 	})

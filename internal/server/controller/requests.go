@@ -13,7 +13,7 @@ import (
 // IsMembershipRequest reports whether request is one for HandleRequest.
 func IsMembershipRequest(request *wire.AdminRequest) bool {
 	return request.Join != nil || len(request.Drain) > 0 || len(request.Undrain) > 0 || request.Forget != "" ||
-		request.Restore != nil || request.Promote != nil || request.ChangeClusterRole != nil || request.PreferZones != nil
+		request.Restore != nil || request.Promote != nil || request.ChangeClusterRole != nil || request.PreferZones != nil || request.RaiseCommitClock != 0
 }
 
 // HandleRequest carries out a request that changes the layout or reads it from shard 0, and returns the resulting layout, also with ErrOutdated.
@@ -29,6 +29,8 @@ func (c *Controller) HandleRequest(ctx context.Context, request *wire.AdminReque
 		return c.promoteCluster(ctx, request.Promote)
 	case request.ChangeClusterRole != nil:
 		return c.changeClusterRole(ctx, request.ChangeClusterRole)
+	case request.RaiseCommitClock != 0:
+		return c.raiseCommitClock(ctx, request.RaiseCommitClock)
 	case request.Forget != "":
 		return c.forgetServer(ctx, request.Forget, request.ExpectedServerId)
 	case request.PreferZones != nil:

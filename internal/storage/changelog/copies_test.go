@@ -40,7 +40,7 @@ func TestOldCopiesExpireWithoutTheNewOnes(t *testing.T) {
 		rebuilt.GetShard(0).AddCopies(b.encode(0), []*wire.ChangeBlock{{Start: b.start.encode(), Changes: b.changes}})
 	}
 	rebuilt.RequestFlush()
-	rebuilt.ExpireThrough(rebuilt.FindExpiryTime(rebuilt.Retention, uint64((120 * time.Second).Microseconds()), nil))
+	rebuilt.ExpireThrough(rebuilt.FindExpiryTime(rebuilt.Retention, nil, uint64((120 * time.Second).Microseconds()), nil))
 	rebuilt.StartWrites()
 	if rebuilt.GetExpiredTime() != oldTime || len(rebuilt.segments) != 1 {
 		t.Errorf("changes through %d have expired and %d segments remain, expected %d and 1", rebuilt.GetExpiredTime(), len(rebuilt.segments), oldTime)

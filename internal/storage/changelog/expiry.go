@@ -40,9 +40,9 @@ func (l *Log) ExpireThrough(commitTime committime.Time) {
 // FindExpiryTime returns the time of the last change that retention lets expire at clusterTime, or else GetExpiredTime.
 // That change is older than the maximum age, or the log has the maximum size of changes between it and clusterTime.
 // gaps are those that the server is filling. A nil retention retains nothing.
-func (l *Log) FindExpiryTime(retention *wire.ChangeRetention, clusterTime uint64, gaps []*wire.ChangeRange) committime.Time {
-	now := committime.FromMicroseconds(clusterTime)
-	oldestTime := now - min(now, committime.Add(0, retention.GetMaxAge()))
+func (l *Log) FindExpiryTime(retention *wire.ChangeRetention, layout *wire.Layout, clusterTime uint64, gaps []*wire.ChangeRange) committime.Time {
+	now := committime.FromMicroseconds(layout.ToCommitClockBase(clusterTime))
+	oldestTime := committime.FromMicroseconds(layout.ToCommitClockBase(clusterTime - min(clusterTime, uint64(retention.GetMaxAge().Microseconds()))))
 	isRetained := func(commitTime committime.Time) bool {
 		return commitTime >= oldestTime &&
 			(retention == nil || l.storedBytes < retention.MaxBytes || l.countBytesBetween(commitTime, now) < retention.MaxBytes)

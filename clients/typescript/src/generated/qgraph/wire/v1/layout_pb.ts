@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file qgraph/wire/v1/layout.proto.
  */
 export const file_qgraph_wire_v1_layout: GenFile = /*@__PURE__*/
-  fileDesc("ChtxZ3JhcGgvd2lyZS92MS9sYXlvdXQucHJvdG8SDnFncmFwaC53aXJlLnYxIsEFCgZMYXlvdXQSEgoKY2x1c3Rlcl9pZBgBIAEoBhIPCgd2ZXJzaW9uGAIgASgEEigKB3Jlc3RvcmUYKCABKAsyFy5xZ3JhcGgud2lyZS52MS5SZXN0b3JlEhwKFGFuY2VzdG9yX2NsdXN0ZXJfaWRzGCkgAygGEjIKDGNsdXN0ZXJfcm9sZRi2AiABKAsyGy5xZ3JhcGgud2lyZS52MS5DbHVzdGVyUm9sZRItCgVmZW5jZRi3AiABKAsyHS5xZ3JhcGgud2lyZS52MS5SZW1vdGVDbHVzdGVyEhgKD3ByZWZlcnJlZF96b25lcxjAAiADKAkSFwoPZmF1bHRfdG9sZXJhbmNlGAMgASgNEisKB3NlcnZlcnMYBCADKAsyGi5xZ3JhcGgud2lyZS52MS5TZXJ2ZXJJbmZvEioKBnNoYXJkcxgFIAMoCzIaLnFncmFwaC53aXJlLnYxLlJlcGxpY2FTZXQSEQoJZm9yZ290dGVuGAYgAygNEhYKDmxhc3Rfc2VydmVyX2lkGAcgASgNEhMKC3JlYmFsYW5jaW5nGAggASgIEh4KFmZpbmlzaGVkX2lucHV0c19kaWdlc3QYeCABKAYSIgoEcGxhbhhGIAEoCzIULnFncmFwaC53aXJlLnYxLlBsYW4SJwoHb3V0YWdlcxhHIAMoCzIWLnFncmFwaC53aXJlLnYxLk91dGFnZRITCgtuZXdfc2VydmVycxhIIAMoDRIXCg9jbHVzdGVyX3ZlcnNpb24YCSABKA0SJAoFcm9sZXMYtAEgAygLMhQucWdyYXBoLndpcmUudjEuUm9sZRIeChVvcGVyYXRvcl9jaGFuZ2VfY291bnQYtQEgASgEEjoKEGNoYW5nZV9yZXRlbnRpb24YqgEgASgLMh8ucWdyYXBoLndpcmUudjEuQ2hhbmdlUmV0ZW50aW9uIn8KBFJvbGUSDAoEbmFtZRgBIAEoCRIOCgZncm91cHMYAiADKAkSDAoEcmVhZBgDIAMoCRINCgV3cml0ZRgEIAMoCRIMCgRjYWxsGAUgAygJEg8KB21vbml0b3IYBiABKAgSDQoFYWRtaW4YByABKAgSDgoGcmFuZ2VzGAggAygJIpgBCg9DaGFuZ2VSZXRlbnRpb24SEgoKbWF4X2FnZV9tcxgBIAEoBBIRCgltYXhfYnl0ZXMYAiABKAQSCgoCaWQYAyABKAQSFgoOa2VlcHNfZXhpc3RpbmcYBCABKAgSGQoRcHJldmlvdXNfcHJlZml4ZXMYBSADKAkSGQoRZXhjbHVkZWRfcHJlZml4ZXMYBiADKAlKBAgHEAgiewoKU2VydmVySW5mbxIKCgJpZBgBIAEoDRIMCgRuYW1lGAIgASgJEg8KB2FkZHJlc3MYAyABKAkSDAoEem9uZRgEIAEoCRIQCghkcmFpbmluZxgFIAEoCBIUCgxodHRwX2FkZHJlc3MYBiABKAkSDAoEbG9zdBgHIAEoCCJACgdSZXN0b3JlEgoKAmlkGAEgASgGEhMKC2lzX2ZpbmlzaGVkGAIgASgIEhQKC2lzX3Byb21vdGVkGKwCIAEoCCIdCgpSZXBsaWNhU2V0Eg8KB3NlcnZlcnMYASADKA0iSQoEUGxhbhIVCg1pbnB1dHNfZGlnZXN0GAEgASgGEioKBnNoYXJkcxgCIAMoCzIaLnFncmFwaC53aXJlLnYxLlJlcGxpY2FTZXQiSgoGT3V0YWdlEg4KBnNlcnZlchgBIAEoDRISCgpzdGFydF90aW1lGAIgASgEEhwKFHZvdGluZ19yZXBsaWNhX2NvdW50GAMgASgNIiwKBVZvdGVyEg4KBnNlcnZlchgBIAEoDRITCgtpbmNhcm5hdGlvbhgCIAEoBiJfCg1Db25maWd1cmF0aW9uEiUKBnZvdGVycxgBIAMoCzIVLnFncmFwaC53aXJlLnYxLlZvdGVyEicKCG91dGdvaW5nGAIgAygLMhUucWdyYXBoLndpcmUudjEuVm90ZXIiLAoGQmFsbG90Eg0KBXJvdW5kGAEgASgEEhMKC2luY2FybmF0aW9uGAIgASgGIrIJCgpOb2RlU3RhdHVzEg4KBnNlcnZlchgBIAEoDRIWCg5iaW5hcnlfdmVyc2lvbhgyIAEoDRIPCgdyZWxlYXNlGDMgASgJEhMKC2luY2FybmF0aW9uGAIgASgGEg0KBXJlYWR5GAMgASgIEhAKCGRlZ3JhZGVkGAQgASgIEhYKDmxheW91dF92ZXJzaW9uGAUgASgEEi8KCHJlcGxpY2FzGAYgAygLMh0ucWdyYXBoLndpcmUudjEuUmVwbGljYVN0YXR1cxIZChFzdXNwZWN0ZWRfc2VydmVycxgHIAMoDRJIChBsYXN0X2JhdGNoX3RpbWVzGDQgAygLMi4ucWdyYXBoLndpcmUudjEuTm9kZVN0YXR1cy5MYXN0QmF0Y2hUaW1lc0VudHJ5EhkKEWRpcmVjdG9yeV92ZXJzaW9uGDUgASgNEhcKD3JlbGF5ZWRfc2VydmVycxhGIAMoDRI4ChBwZW5kaW5nX2F0dGVtcHRzGAggAygLMh4ucWdyYXBoLndpcmUudjEuUGVuZGluZ0F0dGVtcHQSHQoVcGVuZGluZ19hdHRlbXB0X2NvdW50GAkgASgEEiMKG3BlbmRpbmdfbG9ja2VkX29iamVjdF9jb3VudBgKIAEoBBIQCghob3Rfa2V5cxgLIAMoCRI6Cghjb3VudGVycxgMIAMoCzIoLnFncmFwaC53aXJlLnYxLk5vZGVTdGF0dXMuQ291bnRlcnNFbnRyeRI2CgZnYXVnZXMYDSADKAsyJi5xZ3JhcGgud2lyZS52MS5Ob2RlU3RhdHVzLkdhdWdlc0VudHJ5EhwKFHJvdXRhYmxlX3NoYXJkX2NvdW50GA4gASgNEh0KFWNvbW1pdF9sYXRlbmN5X2NvdW50cxgoIAMoBBI2Cg9wcmluY2lwYWxfbG9hZHMYeCADKAsyHS5xZ3JhcGgud2lyZS52MS5QcmluY2lwYWxMb2FkEiwKCWNvbnN1bWVycxiqASADKAsyGC5xZ3JhcGgud2lyZS52MS5Db25zdW1lchJGCg5pbmRleF93YXJuaW5ncxirASADKAsyLS5xZ3JhcGgud2lyZS52MS5Ob2RlU3RhdHVzLkluZGV4V2FybmluZ3NFbnRyeRI6ChBzdGFuZGJ5X3Byb2dyZXNzGLYCIAEoCzIfLnFncmFwaC53aXJlLnYxLlN0YW5kYnlQcm9ncmVzcxIvCgljb25mbGljdHMYtAEgAygLMhsucWdyYXBoLndpcmUudjEuS2V5Q29uZmxpY3QSKgoIY29udGFjdHMYNiABKAsyGC5xZ3JhcGgud2lyZS52MS5Db250YWN0cxo1ChNMYXN0QmF0Y2hUaW1lc0VudHJ5EgsKA2tleRgBIAEoDRINCgV2YWx1ZRgCIAEoBDoCOAEaLwoNQ291bnRlcnNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAQ6AjgBGi0KC0dhdWdlc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoBDoCOAEaNAoSSW5kZXhXYXJuaW5nc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoCToCOAEiRAoIQ29udGFjdHMSDwoHc2VydmVycxgBIAMoDRITCgtmaXJzdF90aW1lcxgCIAMoBBISCgpsYXN0X3RpbWVzGAMgAygEInwKC0tleUNvbmZsaWN0EgsKA2tleRgBIAEoCRIOCgZyZWFzb24YAiABKAkSEgoKcGVyX3NlY29uZBgDIAEoARISCgp3YWl0X2NvdW50GAQgASgEEhMKC3dhaXRfc3VtX3VzGAUgASgEEhMKC21heF93YWl0X3VzGAYgASgEIpYBCg1QcmluY2lwYWxMb2FkEhEKCXByaW5jaXBhbBgBIAEoCRIbChNyZXF1ZXN0c19wZXJfc2Vjb25kGAIgASgBEg0KBWNvcmVzGAMgASgBEhgKEGJhY2tncm91bmRfY29yZXMYBCABKAESEgoKdG9wX2NsaWVudBgFIAEoCRIYChB0b3BfY2xpZW50X2NvcmVzGAYgASgBIs4DCg1SZXBsaWNhU3RhdHVzEg0KBXNoYXJkGAEgASgNEhEKCWlzX2xlYWRlchgCIAEoCBIQCghpc192b3RlchgDIAEoCBISCgppc19kYW1hZ2VkGBQgASgIEhYKDWxhY2tzX2NoYW5nZXMYqgEgASgIEhcKD2NvdW50c19hc19lbXB0eRgfIAEoCBIYChBsb2dfaW5jYXJuYXRpb25zGCAgAygGEg4KBmxlYWRlchgEIAEoDRI0Cg1jb25maWd1cmF0aW9uGAUgASgLMh0ucWdyYXBoLndpcmUudjEuQ29uZmlndXJhdGlvbhIcChRjb25maWd1cmF0aW9uX2Nob3NlbhgGIAEoCBISCgpsYXN0X2luZGV4GAcgASgEEisKC2xhc3RfYmFsbG90GB4gASgLMhYucWdyYXBoLndpcmUudjEuQmFsbG90EhUKDWFwcGxpZWRfaW5kZXgYCCABKAQSEwoLd2FpdGluZ19mb3IYCSADKA0SFAoMYWNjZXNzX2NvdW50GHggASgEEhAKCGxlYXJuZXJzGAogAygNEhYKDmxhZ2dpbmdfdm90ZXJzGEYgAygNEhkKEXRyYW5zZmVycmVkX2J5dGVzGAsgASgEIo8BCg5QZW5kaW5nQXR0ZW1wdBIUCgxhdHRlbXB0X3RpbWUYASABKAQSFQoNYXR0ZW1wdF9ub25jZRgCIAEoBhINCgVzaGFyZBgDIAEoDRIUCgxwYXJ0aWNpcGFudHMYBCADKA0SDgoGYWdlX21zGAUgASgEEhsKE2xvY2tlZF9vYmplY3RfY291bnQYBiABKA1CNlo0Z2l0aHViLmNvbS9kYWxtb29yLWZyZWlnaHQvcWdyYXBoL2ludGVybmFsL2Jhc2Uvd2lyZWIGcHJvdG8z", [file_qgraph_wire_v1_feed, file_qgraph_wire_v1_standby]);
+  fileDesc("ChtxZ3JhcGgvd2lyZS92MS9sYXlvdXQucHJvdG8SDnFncmFwaC53aXJlLnYxIv8FCgZMYXlvdXQSEgoKY2x1c3Rlcl9pZBgBIAEoBhIPCgd2ZXJzaW9uGAIgASgEEigKB3Jlc3RvcmUYKCABKAsyFy5xZ3JhcGgud2lyZS52MS5SZXN0b3JlEhwKFGFuY2VzdG9yX2NsdXN0ZXJfaWRzGCkgAygGEjIKDGNsdXN0ZXJfcm9sZRi2AiABKAsyGy5xZ3JhcGgud2lyZS52MS5DbHVzdGVyUm9sZRItCgVmZW5jZRi3AiABKAsyHS5xZ3JhcGgud2lyZS52MS5SZW1vdGVDbHVzdGVyEjwKEmNvbW1pdF9jbG9ja19qdW1wcxjKAiADKAsyHy5xZ3JhcGgud2lyZS52MS5Db21taXRDbG9ja0p1bXASGAoPcHJlZmVycmVkX3pvbmVzGMACIAMoCRIXCg9mYXVsdF90b2xlcmFuY2UYAyABKA0SKwoHc2VydmVycxgEIAMoCzIaLnFncmFwaC53aXJlLnYxLlNlcnZlckluZm8SKgoGc2hhcmRzGAUgAygLMhoucWdyYXBoLndpcmUudjEuUmVwbGljYVNldBIRCglmb3Jnb3R0ZW4YBiADKA0SFgoObGFzdF9zZXJ2ZXJfaWQYByABKA0SEwoLcmViYWxhbmNpbmcYCCABKAgSHgoWZmluaXNoZWRfaW5wdXRzX2RpZ2VzdBh4IAEoBhIiCgRwbGFuGEYgASgLMhQucWdyYXBoLndpcmUudjEuUGxhbhInCgdvdXRhZ2VzGEcgAygLMhYucWdyYXBoLndpcmUudjEuT3V0YWdlEhMKC25ld19zZXJ2ZXJzGEggAygNEhcKD2NsdXN0ZXJfdmVyc2lvbhgJIAEoDRIkCgVyb2xlcxi0ASADKAsyFC5xZ3JhcGgud2lyZS52MS5Sb2xlEh4KFW9wZXJhdG9yX2NoYW5nZV9jb3VudBi1ASABKAQSOgoQY2hhbmdlX3JldGVudGlvbhiqASABKAsyHy5xZ3JhcGgud2lyZS52MS5DaGFuZ2VSZXRlbnRpb24ifwoEUm9sZRIMCgRuYW1lGAEgASgJEg4KBmdyb3VwcxgCIAMoCRIMCgRyZWFkGAMgAygJEg0KBXdyaXRlGAQgAygJEgwKBGNhbGwYBSADKAkSDwoHbW9uaXRvchgGIAEoCBINCgVhZG1pbhgHIAEoCBIOCgZyYW5nZXMYCCADKAkimAEKD0NoYW5nZVJldGVudGlvbhISCgptYXhfYWdlX21zGAEgASgEEhEKCW1heF9ieXRlcxgCIAEoBBIKCgJpZBgDIAEoBBIWCg5rZWVwc19leGlzdGluZxgEIAEoCBIZChFwcmV2aW91c19wcmVmaXhlcxgFIAMoCRIZChFleGNsdWRlZF9wcmVmaXhlcxgGIAMoCUoECAcQCCJ7CgpTZXJ2ZXJJbmZvEgoKAmlkGAEgASgNEgwKBG5hbWUYAiABKAkSDwoHYWRkcmVzcxgDIAEoCRIMCgR6b25lGAQgASgJEhAKCGRyYWluaW5nGAUgASgIEhQKDGh0dHBfYWRkcmVzcxgGIAEoCRIMCgRsb3N0GAcgASgIIkAKB1Jlc3RvcmUSCgoCaWQYASABKAYSEwoLaXNfZmluaXNoZWQYAiABKAgSFAoLaXNfcHJvbW90ZWQYrAIgASgIIh0KClJlcGxpY2FTZXQSDwoHc2VydmVycxgBIAMoDSJJCgRQbGFuEhUKDWlucHV0c19kaWdlc3QYASABKAYSKgoGc2hhcmRzGAIgAygLMhoucWdyYXBoLndpcmUudjEuUmVwbGljYVNldCI8Cg9Db21taXRDbG9ja0p1bXASFAoMY2x1c3Rlcl90aW1lGAEgASgEEhMKC2NvbW1pdF90aW1lGAIgASgEIkoKBk91dGFnZRIOCgZzZXJ2ZXIYASABKA0SEgoKc3RhcnRfdGltZRgCIAEoBBIcChR2b3RpbmdfcmVwbGljYV9jb3VudBgDIAEoDSIsCgVWb3RlchIOCgZzZXJ2ZXIYASABKA0SEwoLaW5jYXJuYXRpb24YAiABKAYiXwoNQ29uZmlndXJhdGlvbhIlCgZ2b3RlcnMYASADKAsyFS5xZ3JhcGgud2lyZS52MS5Wb3RlchInCghvdXRnb2luZxgCIAMoCzIVLnFncmFwaC53aXJlLnYxLlZvdGVyIiwKBkJhbGxvdBINCgVyb3VuZBgBIAEoBBITCgtpbmNhcm5hdGlvbhgCIAEoBiKyCQoKTm9kZVN0YXR1cxIOCgZzZXJ2ZXIYASABKA0SFgoOYmluYXJ5X3ZlcnNpb24YMiABKA0SDwoHcmVsZWFzZRgzIAEoCRITCgtpbmNhcm5hdGlvbhgCIAEoBhINCgVyZWFkeRgDIAEoCBIQCghkZWdyYWRlZBgEIAEoCBIWCg5sYXlvdXRfdmVyc2lvbhgFIAEoBBIvCghyZXBsaWNhcxgGIAMoCzIdLnFncmFwaC53aXJlLnYxLlJlcGxpY2FTdGF0dXMSGQoRc3VzcGVjdGVkX3NlcnZlcnMYByADKA0SSAoQbGFzdF9iYXRjaF90aW1lcxg0IAMoCzIuLnFncmFwaC53aXJlLnYxLk5vZGVTdGF0dXMuTGFzdEJhdGNoVGltZXNFbnRyeRIZChFkaXJlY3RvcnlfdmVyc2lvbhg1IAEoDRIXCg9yZWxheWVkX3NlcnZlcnMYRiADKA0SOAoQcGVuZGluZ19hdHRlbXB0cxgIIAMoCzIeLnFncmFwaC53aXJlLnYxLlBlbmRpbmdBdHRlbXB0Eh0KFXBlbmRpbmdfYXR0ZW1wdF9jb3VudBgJIAEoBBIjChtwZW5kaW5nX2xvY2tlZF9vYmplY3RfY291bnQYCiABKAQSEAoIaG90X2tleXMYCyADKAkSOgoIY291bnRlcnMYDCADKAsyKC5xZ3JhcGgud2lyZS52MS5Ob2RlU3RhdHVzLkNvdW50ZXJzRW50cnkSNgoGZ2F1Z2VzGA0gAygLMiYucWdyYXBoLndpcmUudjEuTm9kZVN0YXR1cy5HYXVnZXNFbnRyeRIcChRyb3V0YWJsZV9zaGFyZF9jb3VudBgOIAEoDRIdChVjb21taXRfbGF0ZW5jeV9jb3VudHMYKCADKAQSNgoPcHJpbmNpcGFsX2xvYWRzGHggAygLMh0ucWdyYXBoLndpcmUudjEuUHJpbmNpcGFsTG9hZBIsCgljb25zdW1lcnMYqgEgAygLMhgucWdyYXBoLndpcmUudjEuQ29uc3VtZXISRgoOaW5kZXhfd2FybmluZ3MYqwEgAygLMi0ucWdyYXBoLndpcmUudjEuTm9kZVN0YXR1cy5JbmRleFdhcm5pbmdzRW50cnkSOgoQc3RhbmRieV9wcm9ncmVzcxi2AiABKAsyHy5xZ3JhcGgud2lyZS52MS5TdGFuZGJ5UHJvZ3Jlc3MSLwoJY29uZmxpY3RzGLQBIAMoCzIbLnFncmFwaC53aXJlLnYxLktleUNvbmZsaWN0EioKCGNvbnRhY3RzGDYgASgLMhgucWdyYXBoLndpcmUudjEuQ29udGFjdHMaNQoTTGFzdEJhdGNoVGltZXNFbnRyeRILCgNrZXkYASABKA0SDQoFdmFsdWUYAiABKAQ6AjgBGi8KDUNvdW50ZXJzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgEOgI4ARotCgtHYXVnZXNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAQ6AjgBGjQKEkluZGV4V2FybmluZ3NFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAk6AjgBIkQKCENvbnRhY3RzEg8KB3NlcnZlcnMYASADKA0SEwoLZmlyc3RfdGltZXMYAiADKAQSEgoKbGFzdF90aW1lcxgDIAMoBCJ8CgtLZXlDb25mbGljdBILCgNrZXkYASABKAkSDgoGcmVhc29uGAIgASgJEhIKCnBlcl9zZWNvbmQYAyABKAESEgoKd2FpdF9jb3VudBgEIAEoBBITCgt3YWl0X3N1bV91cxgFIAEoBBITCgttYXhfd2FpdF91cxgGIAEoBCKWAQoNUHJpbmNpcGFsTG9hZBIRCglwcmluY2lwYWwYASABKAkSGwoTcmVxdWVzdHNfcGVyX3NlY29uZBgCIAEoARINCgVjb3JlcxgDIAEoARIYChBiYWNrZ3JvdW5kX2NvcmVzGAQgASgBEhIKCnRvcF9jbGllbnQYBSABKAkSGAoQdG9wX2NsaWVudF9jb3JlcxgGIAEoASLOAwoNUmVwbGljYVN0YXR1cxINCgVzaGFyZBgBIAEoDRIRCglpc19sZWFkZXIYAiABKAgSEAoIaXNfdm90ZXIYAyABKAgSEgoKaXNfZGFtYWdlZBgUIAEoCBIWCg1sYWNrc19jaGFuZ2VzGKoBIAEoCBIXCg9jb3VudHNfYXNfZW1wdHkYHyABKAgSGAoQbG9nX2luY2FybmF0aW9ucxggIAMoBhIOCgZsZWFkZXIYBCABKA0SNAoNY29uZmlndXJhdGlvbhgFIAEoCzIdLnFncmFwaC53aXJlLnYxLkNvbmZpZ3VyYXRpb24SHAoUY29uZmlndXJhdGlvbl9jaG9zZW4YBiABKAgSEgoKbGFzdF9pbmRleBgHIAEoBBIrCgtsYXN0X2JhbGxvdBgeIAEoCzIWLnFncmFwaC53aXJlLnYxLkJhbGxvdBIVCg1hcHBsaWVkX2luZGV4GAggASgEEhMKC3dhaXRpbmdfZm9yGAkgAygNEhQKDGFjY2Vzc19jb3VudBh4IAEoBBIQCghsZWFybmVycxgKIAMoDRIWCg5sYWdnaW5nX3ZvdGVycxhGIAMoDRIZChF0cmFuc2ZlcnJlZF9ieXRlcxgLIAEoBCKPAQoOUGVuZGluZ0F0dGVtcHQSFAoMYXR0ZW1wdF90aW1lGAEgASgEEhUKDWF0dGVtcHRfbm9uY2UYAiABKAYSDQoFc2hhcmQYAyABKA0SFAoMcGFydGljaXBhbnRzGAQgAygNEg4KBmFnZV9tcxgFIAEoBBIbChNsb2NrZWRfb2JqZWN0X2NvdW50GAYgASgNQjZaNGdpdGh1Yi5jb20vZGFsbW9vci1mcmVpZ2h0L3FncmFwaC9pbnRlcm5hbC9iYXNlL3dpcmViBnByb3RvMw", [file_qgraph_wire_v1_feed, file_qgraph_wire_v1_standby]);
 
 /**
  * Layout is the server directory and the desired placement. Servers pass it to each other; the
@@ -60,6 +60,13 @@ export type Layout = Message<"qgraph.wire.v1.Layout"> & {
    * @generated from field: qgraph.wire.v1.RemoteCluster fence = 311;
    */
   fence?: RemoteCluster | undefined;
+
+  /**
+   * from cluster version 4: the latest ones, ascending
+   *
+   * @generated from field: repeated qgraph.wire.v1.CommitClockJump commit_clock_jumps = 330;
+   */
+  commitClockJumps: CommitClockJump[];
 
   /**
    * from cluster version 3: the order in which plans list each replica set
@@ -412,6 +419,32 @@ export const PlanSchema: GenMessage<Plan> = /*@__PURE__*/
   messageDesc(file_qgraph_wire_v1_layout, 6);
 
 /**
+ * CommitClockJump lets a cluster's commit times exceed those of the clusters that it replaces (H13). Both fields are microseconds.
+ *
+ * @generated from message qgraph.wire.v1.CommitClockJump
+ */
+export type CommitClockJump = Message<"qgraph.wire.v1.CommitClockJump"> & {
+  /**
+   * @generated from field: uint64 cluster_time = 1;
+   */
+  clusterTime: bigint;
+
+  /**
+   * the base of the commit clock at cluster_time
+   *
+   * @generated from field: uint64 commit_time = 2;
+   */
+  commitTime: bigint;
+};
+
+/**
+ * Describes the message qgraph.wire.v1.CommitClockJump.
+ * Use `create(CommitClockJumpSchema)` to create a new message.
+ */
+export const CommitClockJumpSchema: GenMessage<CommitClockJump> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_layout, 7);
+
+/**
  * Outage is a server that is down, partitioned or not voting in its shards. It survives a change of controller.
  *
  * @generated from message qgraph.wire.v1.Outage
@@ -442,7 +475,7 @@ export type Outage = Message<"qgraph.wire.v1.Outage"> & {
  * Use `create(OutageSchema)` to create a new message.
  */
 export const OutageSchema: GenMessage<Outage> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_layout, 7);
+  messageDesc(file_qgraph_wire_v1_layout, 8);
 
 /**
  * @generated from message qgraph.wire.v1.Voter
@@ -464,7 +497,7 @@ export type Voter = Message<"qgraph.wire.v1.Voter"> & {
  * Use `create(VoterSchema)` to create a new message.
  */
 export const VoterSchema: GenMessage<Voter> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_layout, 8);
+  messageDesc(file_qgraph_wire_v1_layout, 9);
 
 /**
  * Configuration names a shard's voters. It is joint if outgoing is not empty.
@@ -488,7 +521,7 @@ export type Configuration = Message<"qgraph.wire.v1.Configuration"> & {
  * Use `create(ConfigurationSchema)` to create a new message.
  */
 export const ConfigurationSchema: GenMessage<Configuration> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_layout, 9);
+  messageDesc(file_qgraph_wire_v1_layout, 10);
 
 /**
  * @generated from message qgraph.wire.v1.Ballot
@@ -510,7 +543,7 @@ export type Ballot = Message<"qgraph.wire.v1.Ballot"> & {
  * Use `create(BallotSchema)` to create a new message.
  */
 export const BallotSchema: GenMessage<Ballot> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_layout, 10);
+  messageDesc(file_qgraph_wire_v1_layout, 11);
 
 /**
  * NodeStatus is one server's view of itself.
@@ -686,7 +719,7 @@ export type NodeStatus = Message<"qgraph.wire.v1.NodeStatus"> & {
  * Use `create(NodeStatusSchema)` to create a new message.
  */
 export const NodeStatusSchema: GenMessage<NodeStatus> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_layout, 11);
+  messageDesc(file_qgraph_wire_v1_layout, 12);
 
 /**
  * Contacts has the cluster times at which the current process of each server has first and last answered this one.
@@ -717,7 +750,7 @@ export type Contacts = Message<"qgraph.wire.v1.Contacts"> & {
  * Use `create(ContactsSchema)` to create a new message.
  */
 export const ContactsSchema: GenMessage<Contacts> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_layout, 12);
+  messageDesc(file_qgraph_wire_v1_layout, 13);
 
 /**
  * KeyConflict counts the recent reruns or waits that a key has caused for one reason.
@@ -765,7 +798,7 @@ export type KeyConflict = Message<"qgraph.wire.v1.KeyConflict"> & {
  * Use `create(KeyConflictSchema)` to create a new message.
  */
 export const KeyConflictSchema: GenMessage<KeyConflict> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_layout, 13);
+  messageDesc(file_qgraph_wire_v1_layout, 14);
 
 /**
  * PrincipalLoad covers the last few seconds. A cost is an estimate of CPU time on all servers together.
@@ -815,7 +848,7 @@ export type PrincipalLoad = Message<"qgraph.wire.v1.PrincipalLoad"> & {
  * Use `create(PrincipalLoadSchema)` to create a new message.
  */
 export const PrincipalLoadSchema: GenMessage<PrincipalLoad> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_layout, 14);
+  messageDesc(file_qgraph_wire_v1_layout, 15);
 
 /**
  * @generated from message qgraph.wire.v1.ReplicaStatus
@@ -943,7 +976,7 @@ export type ReplicaStatus = Message<"qgraph.wire.v1.ReplicaStatus"> & {
  * Use `create(ReplicaStatusSchema)` to create a new message.
  */
 export const ReplicaStatusSchema: GenMessage<ReplicaStatus> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_layout, 15);
+  messageDesc(file_qgraph_wire_v1_layout, 16);
 
 /**
  * @generated from message qgraph.wire.v1.PendingAttempt
@@ -985,5 +1018,5 @@ export type PendingAttempt = Message<"qgraph.wire.v1.PendingAttempt"> & {
  * Use `create(PendingAttemptSchema)` to create a new message.
  */
 export const PendingAttemptSchema: GenMessage<PendingAttempt> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_layout, 16);
+  messageDesc(file_qgraph_wire_v1_layout, 17);
 

@@ -1,0 +1,52 @@
+package index
+
+import (
+	"cmp"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// changeCountBits leaves each term a million requests for each millisecond until the next term.
+const changeCountBits = 20
+
+// RaiseChangeCounts makes every version of the indexes and schemas from before term outdated, in this cluster or another one.
+// It changes nothing after the first call for a term.
+func (r Registry) RaiseChangeCounts(term uint64) {
+	floor := (term + 1) << changeCountBits
+	r.ChangeCount = max(r.ChangeCount, floor) // see getUnlistedChangeCount
+	if r.Schemas = cmp.Or(r.Schemas, new(wire.SchemaRegistry)); r.Schemas.ChangeCount < floor {
+		r.Schemas.ChangeCount, r.Schemas.UnlistedChangeCount = floor, floor
+		for _, record := range r.Schemas.Records {
+			record.ChangeCount = floor
+		}
+	}
+}
+
+// ListDroppedNames returns the names whose creation needs an expected version, or nil.
+func (r Registry) ListDroppedNames() *wire.DroppedIndexNames {
+	dropped := &wire.DroppedIndexNames{HasUnlistedDrop: r.HasUnlistedDrop}
+	for _, change := range r.NameChanges {
+		if change.WasDropped {
+			dropped.NameHashes = append(dropped.NameHashes, change.NameHash)
+		}
+	}
+	if dropped.SizeVT() == 0 {
+		return nil
+	}
+	return dropped
+}
+
+// AddDroppedNames takes a result of ListDroppedNames in another cluster.
+func (r Registry) AddDroppedNames(dropped *wire.DroppedIndexNames) {
+	if dropped.GetHasUnlistedDrop() { // any name may be among those
+		r.HasUnlistedDrop = true
+		for _, change := range r.NameChanges {
+			change.WasDropped = true
+		}
+	}
+	for _, nameHash := range dropped.GetNameHashes() {
+		if !r.findNameChange(nameHash).GetWasDropped() {
+			r.recordNameChange(nameHash, true)
+		}
+	}
+}
