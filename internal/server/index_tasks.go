@@ -23,6 +23,8 @@ const (
 	// A task's failures are logged once they have lasted for indexWarningInterval.
 	indexWarningInterval = time.Minute
 
+	migrationPollInterval = 100 * time.Millisecond
+
 	expiryInterval  = time.Second
 	wallTimeTimeout = time.Second
 )
@@ -59,6 +61,9 @@ func (s *Server) runIndexTasks(ctx context.Context) {
 			})
 		})
 		tasks.Go(func() { s.repeatIndexTask(taskCtx, "cannot read the indexes' warnings", s.updateIndexWarnings) })
+		tasks.Go(func() {
+			s.repeatIndexTask(taskCtx, "cannot migrate the indexes of an earlier release", s.migrateIndexes)
+		})
 		waitForLeadership(false)
 		cancel()
 		tasks.Wait()
@@ -98,6 +103,15 @@ func stepBuilder(ctx context.Context, builder indexbuilder.Builder) error {
 		_, err = builder.Step(ctx)
 	}
 	return err
+}
+
+// migrateIndexes leaves a standby's indexes to its follower, and those of an unfinished restore to that command.
+func (s *Server) migrateIndexes(ctx context.Context, builder indexbuilder.Builder) error {
+	if layout := s.GetLayout(); !layout.HasVersion(wire.Version4) || layout.RefusesWrites() {
+		sleepUnlessCancelled(ctx, migrationPollInterval)
+		return nil
+	}
+	return builder.MigrateIndexes(ctx)
 }
 
 // updateIndexWarnings keeps the next warnings for the status, which must not wait for a shard.

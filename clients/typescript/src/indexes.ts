@@ -72,6 +72,7 @@ async function sendChange(requester: Requester, change: IndexRequest): Promise<w
   // A failover of the list must not count as a repetition of `change`.
   let response = await sendRequest(new Requester(requester.router, requester.deadline, requester.budget), {});
   for (;;) {
+    if (change.create) await checkCreation(requester, change.create.name, response);
     const previous = response;
     response = await sendRequest(requester, { ...change, expectedChangeCount: previous.changeCount }).catch((error: unknown) => {
       throw markUnknownOutcome(error, requester.failoverCount > 0);
@@ -87,6 +88,14 @@ async function sendChange(requester: Requester, change: IndexRequest): Promise<w
       throw new QGraphError("unavailable", `unavailable: the outcome is unknown: ${cause}`);
     }
   }
+}
+
+/** Refuses a new index below cluster version 3, where a server may give its texts another meaning. */
+async function checkCreation({ router, deadline }: Requester, name: string | undefined, listed: wire.IndexResponse): Promise<void> {
+  const { welcome } = await router.getSessionServer(deadline);
+  const exists = listed.indexes.some(({ definition, state, error }) => definition?.name === name && state !== wire.IndexState.DROPPING && !error);
+  if (exists || Math.max(welcome.clusterVersion, listed.clusterVersion) >= 3) return;
+  throw new QGraphError("invalid", `index ${JSON.stringify(name)} needs cluster version 3; finish the upgrade of every server first`);
 }
 
 /** Returns `error` itself if it shows that no copy of a creation or drop can take effect. */

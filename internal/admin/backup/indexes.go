@@ -32,8 +32,11 @@ func (r *restorer) checkNoIndexes(ctx context.Context) error {
 		response, err := r.callAdmin(ctx, &wire.AdminRequest{GetLayout: true})
 		if err != nil {
 			return err
-		} else if !response.GetLayout().HasVersion(wire.Version3) {
-			return fmt.Errorf("a restore of indexes needs cluster version %d; upgrade every server first", wire.Version3)
+		}
+		for _, listed := range r.summary.Indexes {
+			if failure := index.CheckRestorable(listed.Definition, response.GetLayout()); failure != nil {
+				return txn.ConvertFailure(failure)
+			}
 		}
 	}
 	return bulk.Retry(func() error {
@@ -139,13 +142,13 @@ func (r *restorer) invalidateIndexRequests(ctx context.Context) error {
 }
 
 func (r *restorer) declareIndex(ctx context.Context, definition *wire.IndexDefinition) (*wire.IndexResponse, error) {
-	sessionServer, err := r.session.GetSessionServer(ctx)
+	current, err := r.callAdmin(ctx, &wire.AdminRequest{GetLayout: true})
 	if err != nil {
 		return nil, err
 	}
 	response := new(wire.IndexResponse)
 	err = r.editRegistry(ctx, func(registry index.Registry) (failure *wire.Failure) {
-		response.Id, failure = registry.RestoreIndex(definition, sessionServer.ShardCount)
+		response.Id, failure = registry.RestoreIndex(definition, current.Layout)
 		return failure
 	})
 	if err == nil {

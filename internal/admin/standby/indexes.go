@@ -73,7 +73,7 @@ func (s controlStore) dropOtherIndexes(ctx context.Context, kept []*wire.Catalog
 // declareIndexes declares those of the primary's indexes that selectIndexes returns. It declares a failed one again: its
 // build may have seen a partly applied cut.
 func (s controlStore) declareIndexes(ctx context.Context, selectIndexes func(index.Registry) []*wire.CatalogIndex) error {
-	sessionServer, err := s.GetSessionServer(ctx)
+	layout, err := s.fetchLayout(ctx)
 	if err != nil {
 		return err
 	}
@@ -83,7 +83,7 @@ func (s controlStore) declareIndexes(ctx context.Context, selectIndexes func(ind
 			return err
 		}
 		for _, listed := range selectIndexes(primary) {
-			id, failure := own.RestoreIndex(listed.Definition, sessionServer.ShardCount)
+			id, failure := own.RestoreIndex(listed.Definition, layout)
 			if failure.GetCode() == wire.Code_CODE_TOO_LARGE { // dropped indexes still count, so a later call succeeds
 				continue
 			} else if failure != nil {

@@ -85,12 +85,12 @@ func (f boundedField) encodeBound(literal string) (string, error) {
 
 func (f boundedField) encodeOrderedString(text string) (string, error) {
 	if f.ignoresCase {
-		text = foldCase(text)
+		text = f.foldCase(text)
 	}
 	if !isFullyOrdered(text, f.orderedBytes) {
 		return "", fmt.Errorf("bound %.40q has %d bytes, but field %q is ordered only by its first %d", text, len(text), f.text, f.orderedBytes)
 	}
-	return encodeString(text, f.orderedBytes), nil
+	return encodeString(text, f.orderedBytes), f.checkFolding(text)
 }
 
 // findTypeRange returns the range of the values that have the JSON type of encoded, or all values for null and for "".

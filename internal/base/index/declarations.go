@@ -70,29 +70,41 @@ func (r Registry) ReplaceIndex(definition *wire.IndexDefinition, clusterVersion 
 	if existing != nil && definition.PartitionCount == 0 && !isPartitionedByValue(existing.Definition) {
 		record.Definition.PartitionCount = existing.Definition.PartitionCount
 	}
-	pending := findElement(r.Records, func(other *wire.IndexRecord) bool {
-		return existing != nil && !other.IsDropped && other.ReplacedId == existing.Id
-	})
+	pending := r.findReplacement(existing)
 	switch {
-	case hasDefinition(existing, definition) && describeDefect(existing) == "":
+	case hasDefinition(existing, definition) && findDefects(existing).isEmpty():
 		if pending != nil {
 			pending.IsDropped = true
 		}
 		return existing.Id, nil
 	case hasDefinition(pending, definition):
 		return pending.Id, nil
-	case r.FindListed(existing.GetId()).GetState() != wire.IndexState_INDEX_STATE_READY:
+	case !r.isComplete(existing):
 		return r.addRecord(record, existing)
 	}
 	record.ReplacedId, record.IsExpiryPaused = existing.Id, existing.IsExpiryPaused
 	return r.addRecord(record, pending)
 }
 
-// RestoreIndex is CreateIndex for a definition from a backup, which keeps its meaning. Its expiry is paused. The cluster
-// must have wire.Version3.
-func (r Registry) RestoreIndex(definition *wire.IndexDefinition, shardCount uint32) (id uint64, _ *wire.Failure) {
+// CheckRestorable refuses a cluster whose servers may ignore the pause of an expiry, or lack the encoding of definition.
+func CheckRestorable(definition *wire.IndexDefinition, layout *wire.Layout) *wire.Failure {
+	requiredVersion := wire.Version3
+	if definition.EncodingVersion >= foldedCherokeeEncoding {
+		requiredVersion = wire.Version4
+	}
+	if layout.HasVersion(requiredVersion) {
+		return nil
+	}
+	return wire.NewFailure(wire.Code_CODE_INVALID, "a copy of index %q needs cluster version %d; upgrade every server first", definition.Name, requiredVersion)
+}
+
+// RestoreIndex is CreateIndex for a definition from a backup or a primary, which keeps its meaning. Its expiry is paused.
+func (r Registry) RestoreIndex(definition *wire.IndexDefinition, layout *wire.Layout) (id uint64, _ *wire.Failure) {
+	if failure := CheckRestorable(definition, layout); failure != nil {
+		return 0, failure
+	}
 	if definition = definition.CloneVT(); isPartitionedByValue(definition) {
-		definition.PartitionCount = shardCount
+		definition.PartitionCount = uint32(len(layout.Shards))
 	}
 	if id := r.FindEqualIndex(definition); id != 0 {
 		return id, nil
@@ -101,6 +113,7 @@ func (r Registry) RestoreIndex(definition *wire.IndexDefinition, shardCount uint
 		return 0, wire.NewFailure(wire.Code_CODE_INVALID, "%v", err)
 	}
 	record := &wire.IndexRecord{Definition: definition, ClusterVersion: wire.Version3, IsExpiryPaused: definition.ExpireAfterSeconds != nil}
+	record.IsSuspended = layout.HasVersion(wire.Version4) && findDefects(record).affectsQueries
 	return r.addRecord(record, r.findDeclared(definition.Name))
 }
 
@@ -116,7 +129,7 @@ func newRecord(definition *wire.IndexDefinition, clusterVersion wire.ClusterVers
 		}
 		return x.checkGrammar()
 	}
-	if err := checkDefinition(lastEncoding); err != nil {
+	if err := checkDefinition(selectEncoding(definition, clusterVersion)); err != nil {
 		return nil, wire.NewFailure(wire.Code_CODE_INVALID, "%v", err)
 	}
 	if clusterVersion < wire.Version3 && (definition.PartitionBy != "" || checkDefinition(0) != nil) {
@@ -124,6 +137,16 @@ func newRecord(definition *wire.IndexDefinition, clusterVersion wire.ClusterVers
 			"index %q is partitioned by a field, or has a quoted name, [], :nocase, :utctime or a time other than RFC 3339, which needs every server to be upgraded", definition.Name)
 	}
 	return record, nil
+}
+
+// selectEncoding returns foldedCherokeeEncoding only if it makes a difference, so that a standby of cluster version 3 can
+// have every other index.
+func selectEncoding(definition *wire.IndexDefinition, clusterVersion wire.ClusterVersion) uint32 {
+	mayIgnoreCase := func(text string) bool { return strings.Contains(text, ":nocase") }
+	if clusterVersion >= wire.Version4 && slices.ContainsFunc(slices.Concat(definition.Fields, definition.Conditions), mayIgnoreCase) {
+		return foldedCherokeeEncoding
+	}
+	return strictEncoding
 }
 
 // addRecord drops superseded, unless it is nil. A paused expiry stays so.
@@ -163,66 +186,22 @@ func (r Registry) DropIndex(name string) (id uint64, _ *wire.Failure) {
 func (r Registry) SetExpiryPaused(name string, isPaused bool) (id uint64, _ *wire.Failure) {
 	if record := r.findDeclared(name); record != nil && record.Definition.ExpireAfterSeconds == nil {
 		return 0, wire.NewFailure(wire.Code_CODE_INVALID, "index %q has no expiry", name)
-	} else if record != nil && !isPaused && hasAmbiguousCondition(record) {
+	} else if record != nil && !isPaused && findDefects(record).affectsDeletions {
 		return 0, wire.NewFailure(wire.Code_CODE_INVALID, "the expiry of index %q cannot resume: %s", name, describeDefect(record))
 	}
 	return r.editRecords(name, func(record *wire.IndexRecord) { record.IsExpiryPaused = isPaused })
 }
 
-func compileRecord(record *wire.IndexRecord) *Index {
-	x, err := Compile(&wire.CatalogIndex{Id: record.Id, Definition: record.Definition})
-	if err != nil {
-		panic("a stored definition is invalid: " + err.Error())
-	}
-	return x
-}
-
-// hasAmbiguousCondition is true only of a definition from before cluster version 3. Its entries keep their meaning.
-func hasAmbiguousCondition(record *wire.IndexRecord) bool {
-	return record.Definition.EncodingVersion < strictEncoding && compileRecord(record).checkConditions() != nil
-}
-
 // AllowsExpiry reports whether the index of record, which may be nil, may delete objects once it is ready.
 func AllowsExpiry(record *wire.IndexRecord) bool {
 	return record != nil && record.Definition.ExpireAfterSeconds != nil && !record.IsDropped && !record.IsExpiryPaused &&
-		!hasAmbiguousCondition(record)
-}
-
-// describeDefect returns why an index from before cluster version 3 needs a replacement, or "".
-func describeDefect(record *wire.IndexRecord) string {
-	remedy := cmdline.FormatInline("index create", record.Definition.Name, "--replace")
-	x := compileRecord(record)
-	isLoose := record.Definition.EncodingVersion < strictEncoding
-	if err := x.checkGrammar(); isLoose && err != nil {
-		effect := "it may cover other objects than intended"
-		if record.Definition.ExpireAfterSeconds != nil && hasAmbiguousCondition(record) {
-			effect += ", so its expiry is stopped"
-		}
-		return fmt.Sprintf("%s; correct it with %s: %v", effect, remedy, err)
-	}
-	var defects []string
-	if isLoose && x.hasField(func(f *field) bool { return f.kind == timeField }) {
-		defects = append(defects, "it takes times other than RFC 3339 as null")
-	}
-	if isLoose && slices.ContainsFunc(x.conditions, func(c condition) bool { return c.field.kind == scalarField && c.operand == encodedNull }) {
-		defects = append(defects, "its conditions take an array or an object as null")
-	}
-	if isLoose && record.Definition.PartitionBy != "" {
-		defects = append(defects, "it is not partitioned by its field")
-	}
-	if record.Definition.IsUnique && record.ClusterVersion < wire.Version3 {
-		defects = append(defects, "its build may have missed a duplicate")
-	}
-	if len(defects) == 0 {
-		return ""
-	}
-	return fmt.Sprintf("it is from an earlier release: %s; rebuild it with %s", strings.Join(defects, ", and "), remedy)
+		!findDefects(record).affectsDeletions
 }
 
 // describeWarning returns wire.IndexStatus.Warning.
 func describeWarning(record *wire.IndexRecord) string {
 	warning := describeDefect(record)
-	if record.IsExpiryPaused && record.Definition.ExpireAfterSeconds != nil && !hasAmbiguousCondition(record) {
+	if record.IsExpiryPaused && record.Definition.ExpireAfterSeconds != nil && !findDefects(record).affectsDeletions {
 		paused := fmt.Sprintf("its expiry is paused; %s deletes every object that has expired by then", cmdline.FormatInline("index resume-expiry", record.Definition.Name))
 		return strings.TrimSuffix(paused+". Also, "+warning, ". Also, ")
 	}

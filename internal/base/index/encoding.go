@@ -20,7 +20,9 @@ import (
 const (
 	// strictEncoding adds quoted names and further forms of times, and refuses the values that null would misrepresent.
 	strictEncoding = 1
-	lastEncoding   = strictEncoding
+	// foldedCherokeeEncoding differs only in the :nocase values that have Cherokee letters.
+	foldedCherokeeEncoding = 2
+	lastEncoding           = foldedCherokeeEncoding
 )
 
 // The first bytes of encoded values. No encoded value is a prefix of another. They are part of the disk format.

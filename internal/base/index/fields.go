@@ -35,6 +35,7 @@ type field struct {
 	// arrayDepth is the number of names in path up to "[]", after which each element has a value. It is 0 without "[]".
 	arrayDepth      int
 	ignoresCase     bool
+	swapsCherokee   bool // ignoresCase, below foldedCherokeeEncoding
 	assumesUTC      bool // for a time without a zone
 	label           string
 	selectsAnyLabel bool
@@ -59,7 +60,7 @@ func (f *field) encodeValue(value gjson.Result) (string, error) {
 	case f.isStrict && strings.ContainsRune(value.Str, utf8.RuneError) && jsontext.FindLoneSurrogate(value.Raw) != "":
 		return "", errInvalidUnicode
 	case f.ignoresCase && value.Type == gjson.String && utf8.ValidString(value.Str):
-		value.Str = foldCase(value.Str)
+		value.Str = f.foldCase(value.Str)
 	}
 	return encodeScalar(value)
 }

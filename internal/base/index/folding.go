@@ -1,6 +1,7 @@
 package index
 
 import (
+	"fmt"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -8,6 +9,8 @@ import (
 	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
 	"golang.org/x/text/unicode/rangetable"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/cmdline"
 )
 
 // Every server must fold a string alike for ever, whatever Unicode version its build has. Unicode keeps the folding and
@@ -15,7 +18,7 @@ import (
 var foldedCharacters = rangetable.Assigned("15.0.0")
 
 // foldCase returns equal results for a canonical caseless match, as Unicode defines it. text must be valid UTF-8.
-func foldCase(text string) string {
+func (f *field) foldCase(text string) string {
 	if !strings.ContainsFunc(text, func(r rune) bool { return r >= utf8.RuneSelf }) {
 		return strings.ToLower(text)
 	}
@@ -30,5 +33,24 @@ func foldCase(text string) string {
 		folded.WriteString(text[end : end+keptBytes])
 		text = text[end+keptBytes:]
 	}
-	return folded.String()
+	if f.swapsCherokee {
+		return folded.String()
+	}
+	// Unicode folds Cherokee to upper case, but cases.Fold swaps its two cases.
+	return strings.Map(func(r rune) rune {
+		if isCherokee(r) {
+			return unicode.ToUpper(r)
+		}
+		return r
+	}, folded.String())
+}
+
+func isCherokee(r rune) bool { return unicode.Is(unicode.Cherokee, r) }
+
+// checkFolding refuses a text of a query that f would not find in its other case.
+func (f *field) checkFolding(text string) error {
+	if f.swapsCherokee && strings.ContainsFunc(text, isCherokee) {
+		return fmt.Errorf("field %q keeps the two cases of Cherokee apart until the index has been rebuilt; %s shows its state", f.text, cmdline.FormatInline("index list"))
+	}
+	return nil
 }

@@ -16,6 +16,8 @@ import (
 	"sync"
 	"unicode/utf8"
 
+	"github.com/tidwall/gjson"
+
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
@@ -35,6 +37,8 @@ type Index struct {
 	ID         uint64
 	State      wire.IndexState
 	Definition *wire.IndexDefinition
+	// AwaitsReplacement is set if the index is suspended, and queries should be repeated.
+	AwaitsReplacement bool
 
 	fields     []field
 	conditions []condition
@@ -48,7 +52,7 @@ func Compile(source *wire.CatalogIndex) (*Index, error) {
 	if err := checkLimits(definition); err != nil {
 		return nil, err
 	}
-	x := &Index{ID: source.Id, State: source.State, Definition: definition}
+	x := &Index{ID: source.Id, State: source.State, Definition: definition, AwaitsReplacement: source.AwaitsReplacement}
 	repeatedCount := 0
 	for _, text := range definition.Fields {
 		parsed, err := parseField(text, definition.EncodingVersion)
@@ -136,6 +140,9 @@ func (x *Index) EncodeValues(values ...string) (string, error) {
 	var sortKey strings.Builder
 	for i, value := range values {
 		encoded, err := x.fields[i].encodeLiteral(value)
+		if err == nil {
+			err = x.fields[i].checkFolding(gjson.Parse(value).Str)
+		}
 		if err != nil {
 			return "", fmt.Errorf("index %q: %w", x.Definition.Name, err)
 		}

@@ -75,7 +75,7 @@ func TestRestoreAndReplacementAdaptThePartitionCount(t *testing.T) {
 	registry := newRegistry()
 	id, _ := registry.RestoreIndex(&wire.IndexDefinition{
 		Name: "board", Fields: []string{"depot"}, PartitionBy: "depot", PartitionCount: 64, EncodingVersion: strictEncoding,
-	}, 1024)
+	}, newLayout(1024))
 	if count := registry.FindRecord(id).Definition.PartitionCount; count != 1024 {
 		t.Errorf("the restored index has %d partitions, expected 1024", count)
 	}

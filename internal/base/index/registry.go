@@ -1,7 +1,6 @@
 package index
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
@@ -44,7 +43,10 @@ func findElement[T any](elements []*T, isMatch func(*T) bool) *T {
 func (r Registry) ListDeclared() (declared []*wire.CatalogIndex) {
 	for _, record := range r.Records {
 		if !record.IsDropped && record.Error == "" && record.ReplacedId == 0 {
-			state := cmp.Or(r.FindListed(record.Id).GetState(), wire.IndexState_INDEX_STATE_BUILDING)
+			state := wire.IndexState_INDEX_STATE_BUILDING
+			if r.isComplete(record) {
+				state = wire.IndexState_INDEX_STATE_READY
+			}
 			declared = append(declared, &wire.CatalogIndex{Id: record.Id, Definition: record.Definition, State: state})
 		}
 	}
@@ -82,17 +84,21 @@ func (r Registry) advanceState(record *wire.IndexRecord, shardCount uint32) (isC
 		r.Catalog.Indexes, record.Cursors = append(r.Catalog.Indexes, listed), splitRanges(shardCount)
 	case listed == nil:
 		return false
-	case isEnding && listed.State == wire.IndexState_INDEX_STATE_READY:
-		listed.State = wire.IndexState_INDEX_STATE_DROPPING
+	case (isEnding || record.IsSuspended) && listed.State == wire.IndexState_INDEX_STATE_READY:
+		listed.State, listed.AwaitsReplacement = wire.IndexState_INDEX_STATE_DROPPING, !isEnding && r.awaitsReplacement(record)
 	case isEnding:
 		r.Catalog.Indexes = slices.DeleteFunc(r.Catalog.Indexes, func(other *wire.CatalogIndex) bool { return other == listed })
 		record.Cursors = splitRanges(record.Definition.PartitionCount)
 	case listed.State == wire.IndexState_INDEX_STATE_BUILDING && len(record.Cursors) == 0:
-		listed.State = wire.IndexState_INDEX_STATE_READY
+		if listed.State = wire.IndexState_INDEX_STATE_READY; record.IsSuspended {
+			listed.State, listed.AwaitsReplacement = wire.IndexState_INDEX_STATE_DROPPING, r.awaitsReplacement(record)
+		}
 		// The replaced index has an earlier record, so it stays readable until the next version: every catalog serves the name.
 		if replaced := r.FindRecord(record.ReplacedId); replaced != nil {
 			replaced.IsDropped, record.IsExpiryPaused, record.ReplacedId = true, replaced.IsExpiryPaused, 0
 		}
+	case record.IsSuspended && r.isComplete(record) && listed.AwaitsReplacement != r.awaitsReplacement(record):
+		listed.AwaitsReplacement = !listed.AwaitsReplacement
 	default:
 		return false
 	}
@@ -130,9 +136,9 @@ func (r Registry) ListStatuses(shardCount uint32) (statuses []*wire.IndexStatus)
 		case record.Error != "" && r.isRemoved(record):
 			status.State, status.Error = wire.IndexState_INDEX_STATE_FAILED, record.Error
 			status.Violation, status.HasUnfitValue = record.Violation, record.HasUnfitValue
-		case listed.GetState() == wire.IndexState_INDEX_STATE_READY && record.ChangedVersion <= r.InstalledVersion &&
+		case r.isComplete(record) && record.ChangedVersion <= r.InstalledVersion &&
 			!slices.ContainsFunc(r.Records, isMaintainedPredecessor):
-			status.State, status.Progress, status.Warning = listed.State, 1, describeWarning(record)
+			status.State, status.Progress, status.Warning = wire.IndexState_INDEX_STATE_READY, 1, describeWarning(record)
 		default:
 			status.State, status.Warning = wire.IndexState_INDEX_STATE_BUILDING, describeWarning(record)
 			if listed != nil {

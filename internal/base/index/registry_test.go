@@ -88,7 +88,7 @@ func TestReplacementKeepsAReadyIndexInEveryCatalog(t *testing.T) {
 func TestRestoredExpiryStaysPausedUntilItIsResumed(t *testing.T) {
 	registry, stored := newRegistry(), newDefinition()
 	stored.PartitionCount = DefaultPartitionCount
-	registry.RestoreIndex(stored, 4)
+	registry.RestoreIndex(stored, newLayout(4))
 	registry.finishWork(func() {})
 	registry.CreateIndex(newDefinition(), wire.Version3)
 	registry.ReplaceIndex(newDefinition("status = done"), wire.Version3)
@@ -108,7 +108,7 @@ func TestSuccessorOfAnUnfinishedRestoredIndexStaysPaused(t *testing.T) {
 	for _, buildError := range []string{"", "a duplicate"} {
 		registry, stored := newRegistry(), newDefinition()
 		stored.PartitionCount = DefaultPartitionCount
-		registry.RestoreIndex(stored, 4)
+		registry.RestoreIndex(stored, newLayout(4))
 		registry.Records[0].Error = buildError
 		request := &wire.IndexRequest{Create: newDefinition("status = done"), Replaces: buildError == ""}
 		if id, _, failure := registry.ApplyRequest(request, wire.Version3); id != 2 || AllowsExpiry(registry.FindRecord(id)) {
@@ -146,4 +146,8 @@ func TestRequestIsFencedByItsOwnNameAndByUnknownOnes(t *testing.T) {
 			t.Errorf("after %s, isOutdated is %t and the failure without a version %v, expected %+v", test.name, isOutdated, failure, test)
 		}
 	}
+}
+
+func newLayout(shardCount int) *wire.Layout {
+	return &wire.Layout{ClusterVersion: wire.Version3, Shards: make([]*wire.ReplicaSet, shardCount)}
 }

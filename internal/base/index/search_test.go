@@ -107,13 +107,26 @@ func TestFoldedFieldMatchesValuesPrefixesAndBounds(t *testing.T) {
 
 // Stored entries depend on the folding, so no update of Go or of golang.org/x/text may change it.
 func TestFoldingOfEveryCharacterIsFrozen(t *testing.T) {
-	hash := sha256.New()
-	for r := range unicode.MaxRune + 1 {
-		if utf8.ValidRune(r) {
-			hash.Write([]byte(foldCase(string(r))))
+	for encoding, expected := range map[uint32]string{strictEncoding: "44cd31fd69e48d49", foldedCherokeeEncoding: "8adb19b584768ece"} {
+		hash := sha256.New()
+		folded, _ := parseField("a:nocase", encoding)
+		for r := range unicode.MaxRune + 1 {
+			if utf8.ValidRune(r) {
+				hash.Write([]byte(folded.foldCase(string(r))))
+			}
+		}
+		if digest := fmt.Sprintf("%.8x", hash.Sum(nil)); digest != expected {
+			t.Errorf("the digest of the characters that encoding %d has folded is %s, expected %s", encoding, digest, expected)
 		}
 	}
-	if digest, expected := fmt.Sprintf("%.8x", hash.Sum(nil)), "44cd31fd69e48d49"; digest != expected {
-		t.Errorf("the digest of the folded characters is %s, expected %s", digest, expected)
+}
+
+func TestCasesOfEveryCharacterFoldAlike(t *testing.T) {
+	folded, _ := parseField("a:nocase", lastEncoding)
+	for r := range unicode.MaxRune + 1 {
+		other := unicode.SimpleFold(r)
+		if other != r && unicode.Is(foldedCharacters, r) && unicode.Is(foldedCharacters, other) && folded.foldCase(string(r)) != folded.foldCase(string(other)) {
+			t.Errorf("%U and %U are folded differently", r, other)
+		}
 	}
 }

@@ -18,7 +18,7 @@ const quotedPattern = `"(?:[^"\\\x00-\x1f]|\\["\\/bfnrt]|\\u[0-9a-fA-F]{4})*"`
 
 var (
 	quotedNamePattern = regexp.MustCompile(`^(` + quotedPattern + `)(\[\])?(?:\.|$)`)
-	// conditionPatterns has the pattern of each encoding version.
+	// conditionPatterns has the pattern of encoding version 0, and that of the later ones.
 	conditionPatterns = [...]*regexp.Regexp{
 		regexp.MustCompile(`(?s)^\s*([^=!<>]*?)\s*(==|!=|<=|>=|=|<|>)\s*([^=<>\s].*?)\s*$`),
 		regexp.MustCompile(`(?s)^\s*((?:` + quotedPattern + `|[^=!<>"])*?)\s*(==|!=|<=|>=|=|<|>)\s*([^=<>\s].*?)\s*$`),
@@ -46,6 +46,7 @@ func parseField(text string, encoding uint32) (field, error) {
 	}
 	if parsed.kind == scalarField && parsed.isStrict {
 		path, parsed.ignoresCase = strings.CutSuffix(text, ":nocase")
+		parsed.swapsCherokee = parsed.ignoresCase && encoding < foldedCherokeeEncoding
 	}
 	parsed.path, parsed.arrayDepth = splitPath(path, parsed.isStrict)
 	if parsed.path == nil || path != strings.TrimSpace(path) {
@@ -85,7 +86,7 @@ func parseCondition(text string, encoding uint32) (parsed condition, err error) 
 	if len(text) > maxExpressionBytes || !utf8.ValidString(text) {
 		return condition{}, fmt.Errorf("condition %.100q is not valid UTF-8 of at most %d bytes", text, maxExpressionBytes)
 	}
-	match := conditionPatterns[encoding].FindStringSubmatch(text)
+	match := conditionPatterns[min(encoding, strictEncoding)].FindStringSubmatch(text)
 	if match == nil {
 		return condition{}, fmt.Errorf("condition %q is invalid: expected a field, one of = != < <= > >=, and a value", text)
 	}

@@ -257,12 +257,13 @@ func (x *IndexCatalog) GetSchemasVersion() uint64 {
 }
 
 type CatalogIndex struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // never reused
-	Definition    *IndexDefinition       `protobuf:"bytes,2,opt,name=definition,proto3" json:"definition,omitempty"`
-	State         IndexState             `protobuf:"varint,3,opt,name=state,proto3,enum=qgraph.wire.v1.IndexState" json:"state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Id                uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // never reused
+	Definition        *IndexDefinition       `protobuf:"bytes,2,opt,name=definition,proto3" json:"definition,omitempty"`
+	State             IndexState             `protobuf:"varint,3,opt,name=state,proto3,enum=qgraph.wire.v1.IndexState" json:"state,omitempty"`
+	AwaitsReplacement bool                   `protobuf:"varint,4,opt,name=awaits_replacement,json=awaitsReplacement,proto3" json:"awaits_replacement,omitempty"` // the index is suspended, and no operator is needed to end that
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CatalogIndex) Reset() {
@@ -314,6 +315,13 @@ func (x *CatalogIndex) GetState() IndexState {
 		return x.State
 	}
 	return IndexState_INDEX_STATE_UNSPECIFIED
+}
+
+func (x *CatalogIndex) GetAwaitsReplacement() bool {
+	if x != nil {
+		return x.AwaitsReplacement
+	}
+	return false
 }
 
 // CatalogRequest makes a shard log catalog, if that is newer than its own.
@@ -1029,8 +1037,11 @@ type IndexRecord struct {
 	ReplacedId     uint64                 `protobuf:"varint,10,opt,name=replaced_id,json=replacedId,proto3" json:"replaced_id,omitempty"`             // the index with the same name that is dropped once this one is ready
 	ClusterVersion uint32                 `protobuf:"varint,11,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"` // when the index was declared; 0 stands for 2
 	HasUnfitValue  bool                   `protobuf:"varint,12,opt,name=has_unfit_value,json=hasUnfitValue,proto3" json:"has_unfit_value,omitempty"`  // if that is the error
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// An earlier release has built the index, and it may answer wrongly. Once complete, it is DROPPING in the catalog, so it is
+	// maintained and enforced but not read, until it is replaced or dropped. Needs cluster version 4.
+	IsSuspended   bool `protobuf:"varint,13,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IndexRecord) Reset() {
@@ -1143,6 +1154,13 @@ func (x *IndexRecord) GetClusterVersion() uint32 {
 func (x *IndexRecord) GetHasUnfitValue() bool {
 	if x != nil {
 		return x.HasUnfitValue
+	}
+	return false
+}
+
+func (x *IndexRecord) GetIsSuspended() bool {
+	if x != nil {
+		return x.IsSuspended
 	}
 	return false
 }
@@ -1312,15 +1330,16 @@ func (x *IndexRequest) GetSchemas() *SchemaRequest {
 }
 
 type IndexResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // of the index that is being created or dropped
-	Indexes       []*IndexStatus         `protobuf:"bytes,2,rep,name=indexes,proto3" json:"indexes,omitempty"`
-	ChangeCount   uint64                 `protobuf:"varint,3,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"` // as in IndexRegistry
-	IsOutdated    bool                   `protobuf:"varint,4,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`    // the request had no effect, because of its expected_change_count
-	IsRedundant   bool                   `protobuf:"varint,5,opt,name=is_redundant,json=isRedundant,proto3" json:"is_redundant,omitempty"` // the same, but the index that it is to create exists; is_outdated is then not set
-	Schemas       *SchemaResponse        `protobuf:"bytes,20,opt,name=schemas,proto3" json:"schemas,omitempty"`                            // instead of all else
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Id             uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // of the index that is being created or dropped
+	Indexes        []*IndexStatus         `protobuf:"bytes,2,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	ChangeCount    uint64                 `protobuf:"varint,3,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`          // as in IndexRegistry
+	IsOutdated     bool                   `protobuf:"varint,4,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`             // the request had no effect, because of its expected_change_count
+	IsRedundant    bool                   `protobuf:"varint,5,opt,name=is_redundant,json=isRedundant,proto3" json:"is_redundant,omitempty"`          // the same, but the index that it is to create exists; is_outdated is then not set
+	ClusterVersion uint32                 `protobuf:"varint,6,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"` // 0 from a binary below version 4
+	Schemas        *SchemaResponse        `protobuf:"bytes,20,opt,name=schemas,proto3" json:"schemas,omitempty"`                                     // instead of all else
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *IndexResponse) Reset() {
@@ -1386,6 +1405,13 @@ func (x *IndexResponse) GetIsRedundant() bool {
 		return x.IsRedundant
 	}
 	return false
+}
+
+func (x *IndexResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 func (x *IndexResponse) GetSchemas() *SchemaResponse {
@@ -1541,13 +1567,14 @@ const file_qgraph_wire_v1_index_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x126\n" +
 	"\aindexes\x18\x02 \x03(\v2\x1c.qgraph.wire.v1.CatalogIndexR\aindexes\x120\n" +
 	"\aschemas\x18\x14 \x03(\v2\x16.qgraph.wire.v1.SchemaR\aschemas\x12'\n" +
-	"\x0fschemas_version\x18\x15 \x01(\x04R\x0eschemasVersion\"\x91\x01\n" +
+	"\x0fschemas_version\x18\x15 \x01(\x04R\x0eschemasVersion\"\xc0\x01\n" +
 	"\fCatalogIndex\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\n" +
 	"definition\x18\x02 \x01(\v2\x1f.qgraph.wire.v1.IndexDefinitionR\n" +
 	"definition\x120\n" +
-	"\x05state\x18\x03 \x01(\x0e2\x1a.qgraph.wire.v1.IndexStateR\x05state\"m\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x1a.qgraph.wire.v1.IndexStateR\x05state\x12-\n" +
+	"\x12awaits_replacement\x18\x04 \x01(\bR\x11awaitsReplacement\"m\n" +
 	"\x0eCatalogRequest\x126\n" +
 	"\acatalog\x18\x01 \x01(\v2\x1c.qgraph.wire.v1.IndexCatalogR\acatalog\x12#\n" +
 	"\rknown_version\x18\x02 \x01(\x04R\fknownVersion\"_\n" +
@@ -1599,7 +1626,7 @@ const file_qgraph_wire_v1_index_proto_rawDesc = "" +
 	"\tname_hash\x18\x01 \x01(\x06R\bnameHash\x12!\n" +
 	"\fchange_count\x18\x02 \x01(\x04R\vchangeCount\x12\x1f\n" +
 	"\vwas_dropped\x18\x03 \x01(\bR\n" +
-	"wasDropped\"\xf1\x03\n" +
+	"wasDropped\"\x94\x04\n" +
 	"\vIndexRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\n" +
@@ -1617,7 +1644,8 @@ const file_qgraph_wire_v1_index_proto_rawDesc = "" +
 	" \x01(\x04R\n" +
 	"replacedId\x12'\n" +
 	"\x0fcluster_version\x18\v \x01(\rR\x0eclusterVersion\x12&\n" +
-	"\x0fhas_unfit_value\x18\f \x01(\bR\rhasUnfitValue\"V\n" +
+	"\x0fhas_unfit_value\x18\f \x01(\bR\rhasUnfitValue\x12!\n" +
+	"\fis_suspended\x18\r \x01(\bR\visSuspended\"V\n" +
 	"\vIndexCursor\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x1b\n" +
 	"\tend_range\x18\x02 \x01(\rR\bendRange\x12\x14\n" +
@@ -1634,14 +1662,15 @@ const file_qgraph_wire_v1_index_proto_rawDesc = "" +
 	"\x05_dropB\x0f\n" +
 	"\r_pause_expiryB\x10\n" +
 	"\x0e_resume_expiryB\x18\n" +
-	"\x16_expected_change_count\"\xf7\x01\n" +
+	"\x16_expected_change_count\"\xa0\x02\n" +
 	"\rIndexResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
 	"\aindexes\x18\x02 \x03(\v2\x1b.qgraph.wire.v1.IndexStatusR\aindexes\x12!\n" +
 	"\fchange_count\x18\x03 \x01(\x04R\vchangeCount\x12\x1f\n" +
 	"\vis_outdated\x18\x04 \x01(\bR\n" +
 	"isOutdated\x12!\n" +
-	"\fis_redundant\x18\x05 \x01(\bR\visRedundant\x128\n" +
+	"\fis_redundant\x18\x05 \x01(\bR\visRedundant\x12'\n" +
+	"\x0fcluster_version\x18\x06 \x01(\rR\x0eclusterVersion\x128\n" +
 	"\aschemas\x18\x14 \x01(\v2\x1e.qgraph.wire.v1.SchemaResponseR\aschemas\"\xb7\x03\n" +
 	"\vIndexStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +

@@ -98,6 +98,7 @@ func (m *CatalogIndex) CloneVT() *CatalogIndex {
 	r.Id = m.Id
 	r.Definition = m.Definition.CloneVT()
 	r.State = m.State
+	r.AwaitsReplacement = m.AwaitsReplacement
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -376,6 +377,7 @@ func (m *IndexRecord) CloneVT() *IndexRecord {
 	r.ReplacedId = m.ReplacedId
 	r.ClusterVersion = m.ClusterVersion
 	r.HasUnfitValue = m.HasUnfitValue
+	r.IsSuspended = m.IsSuspended
 	if rhs := m.Cursors; rhs != nil {
 		tmpContainer := make([]*IndexCursor, len(rhs))
 		for k, v := range rhs {
@@ -458,6 +460,7 @@ func (m *IndexResponse) CloneVT() *IndexResponse {
 	r.ChangeCount = m.ChangeCount
 	r.IsOutdated = m.IsOutdated
 	r.IsRedundant = m.IsRedundant
+	r.ClusterVersion = m.ClusterVersion
 	r.Schemas = m.Schemas.CloneVT()
 	if rhs := m.Indexes; rhs != nil {
 		tmpContainer := make([]*IndexStatus, len(rhs))
@@ -701,6 +704,16 @@ func (m *CatalogIndex) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AwaitsReplacement {
+		i--
+		if m.AwaitsReplacement {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.State != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.State))
@@ -1405,6 +1418,16 @@ func (m *IndexRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsSuspended {
+		i--
+		if m.IsSuspended {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.HasUnfitValue {
 		i--
 		if m.HasUnfitValue {
@@ -1695,6 +1718,11 @@ func (m *IndexResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.ClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.IsRedundant {
 		i--
 		if m.IsRedundant {
@@ -1947,6 +1975,9 @@ func (m *CatalogIndex) SizeVT() (n int) {
 	}
 	if m.State != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.State))
+	}
+	if m.AwaitsReplacement {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2259,6 +2290,9 @@ func (m *IndexRecord) SizeVT() (n int) {
 	if m.HasUnfitValue {
 		n += 2
 	}
+	if m.IsSuspended {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2345,6 +2379,9 @@ func (m *IndexResponse) SizeVT() (n int) {
 	}
 	if m.IsRedundant {
 		n += 2
+	}
+	if m.ClusterVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
 	}
 	if m.Schemas != nil {
 		l = m.Schemas.SizeVT()
@@ -2970,6 +3007,26 @@ func (m *CatalogIndex) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsReplacement", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsReplacement = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4922,6 +4979,26 @@ func (m *IndexRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasUnfitValue = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSuspended", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSuspended = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5504,6 +5581,25 @@ func (m *IndexResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRedundant = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
+			}
+			m.ClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Schemas", wireType)

@@ -48,6 +48,9 @@ func (e *Engine) sendIndexRequest(ctx context.Context, request *wire.IndexReques
 func (e *Engine) sendIndexChange(
 	ctx context.Context, request *wire.IndexRequest, changeCount uint64, isRepeated *bool,
 ) (*wire.IndexResponse, error) {
+	if err := e.checkCreation(ctx, request); err != nil {
+		return nil, err
+	}
 	conditional := request.CloneVT()
 	conditional.ExpectedChangeCount = &changeCount
 	response, hasCopies, err := e.sendIndexRequest(ctx, conditional)
@@ -56,6 +59,25 @@ func (e *Engine) sendIndexChange(
 		return nil, fmt.Errorf("%w; %w: the request may take effect until another call to change that index succeeds", err, ErrIndexOutcomeUnknown)
 	}
 	return response, err
+}
+
+// checkCreation refuses a new index below cluster version 3, where a server may give its texts another meaning.
+func (e *Engine) checkCreation(ctx context.Context, request *wire.IndexRequest) error {
+	if request.Create == nil {
+		return nil
+	}
+	sessionServer, err := e.runtime.GetSessionServer(ctx)
+	if err != nil || sessionServer.ClusterVersion >= wire.Version3 {
+		return err
+	}
+	listed, err := e.FetchIndexes(ctx)
+	exists := !request.Replaces && slices.ContainsFunc(listed.GetIndexes(), func(status *wire.IndexStatus) bool {
+		return status.Definition.Name == request.Create.Name && status.State != wire.IndexState_INDEX_STATE_DROPPING && status.Error == ""
+	})
+	if err != nil || exists || listed.ClusterVersion >= wire.Version3 {
+		return err
+	}
+	return fmt.Errorf("%w: index %q needs cluster version %d; finish the upgrade of every server first", ErrInvalid, request.Create.Name, wire.Version3)
 }
 
 func newLostResponseError(request *wire.IndexRequest) error {

@@ -1,6 +1,8 @@
 package frontend
 
 import (
+	"slices"
+
 	"github.com/dalmoor-freight/qgraph/internal/base/index"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/query"
@@ -38,9 +40,9 @@ func (h *Frontend) newWatchHub(getQueueBytes func(client uint32) int) *watch.Hub
 		},
 		GetMemberFilter: func(client uint32) *watch.MemberFilter { return h.sessions.byClient[client].memberFilter },
 		IsIndexReadable: func(x *index.Index) bool {
-			current := h.catalogs.current.FindByName(x.Definition.Name)
-			return current != nil && current.ID == x.ID && current.IsReadable()
+			return slices.ContainsFunc(h.catalogs.current.ListIndexes(), func(listed *index.Index) bool { return listed.ID == x.ID && listed.IsReadable() })
 		},
+		IsIndexRebuilt: func(x *index.Index) bool { return slices.ContainsFunc(h.catalogs.current.ListIndexes(), x.IsRebuiltAs) },
 		RefreshCatalog: h.catalogs.refreshCatalog,
 		Scan: func(request *wire.ScanRequest, done func(*wire.Response)) {
 			calls := make([]call, 1)

@@ -51,11 +51,15 @@ type Plan struct {
 
 // FindIndex returns the readable index that query needs, or nil if catalog has none or the query needs none.
 // Of several indexes of referrers, that with the longest prefix needs the least rights.
-func FindIndex(query *wire.Query, catalog *index.Catalog) (found *index.Index) {
+func FindIndex(query *wire.Query, catalog *index.Catalog) *index.Index {
+	return selectIndex(query, catalog, (*index.Index).IsReadable)
+}
+
+func selectIndex(query *wire.Query, catalog *index.Catalog, isEligible func(*index.Index) bool) (found *index.Index) {
 	for _, x := range catalog.ListIndexes() {
 		isMatch := x.Definition.Name == query.Index ||
 			query.RefersTo != "" && x.ListsReferrers() && strings.HasPrefix(query.Prefix, x.Definition.Prefix)
-		if isMatch && x.IsReadable() && (found == nil || len(x.Definition.Prefix) > len(found.Definition.Prefix)) {
+		if isMatch && isEligible(x) && (found == nil || len(x.Definition.Prefix) > len(found.Definition.Prefix)) {
 			found = x
 		}
 	}
@@ -79,6 +83,10 @@ func Compile(query *wire.Query, catalog *index.Catalog, shardCount uint32, canRe
 	case !query.NeedsIndex():
 		err = p.selectKeys(query)
 	case p.Index == nil:
+		if x := selectIndex(query, catalog, func(x *index.Index) bool { return x.AwaitsReplacement }); x != nil {
+			return nil, wire.NewFailure(wire.Code_CODE_RETRY, "index %q is from an earlier release, and is being rebuilt; %s shows the progress",
+				x.Definition.Name, cmdline.FormatInline("index list"))
+		}
 		err = describeMissingIndex(query, catalog, canRead)
 	case canRead != nil && !canRead(p.Index.Definition.Prefix): // before an error could reveal its fields
 		return nil, wire.NewQueryDenial(p.Index.Definition.Prefix)
@@ -113,6 +121,9 @@ func describeMissingIndex(query *wire.Query, catalog *index.Catalog, canRead fun
 	}
 	if x := catalog.FindByName(query.Index); x != nil && x.State == wire.IndexState_INDEX_STATE_BUILDING {
 		return fmt.Errorf("index %q is still being built; %s shows its progress", query.Index, cmdline.FormatInline("index list"))
+	} else if x != nil {
+		return fmt.Errorf("index %q is being dropped, or is from an earlier release and needs a replacement; %s shows which",
+			query.Index, cmdline.FormatInline("index list"))
 	}
 	return fmt.Errorf("index %.100q does not exist", query.Index)
 }

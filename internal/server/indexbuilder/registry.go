@@ -46,7 +46,7 @@ func HandleRequest(
 	if failure != nil {
 		return nil, txn.ConvertFailure(failure)
 	}
-	response := new(wire.IndexResponse)
+	response := &wire.IndexResponse{ClusterVersion: clusterVersion}
 	registry, err := updateRegistry(ctx, engine, func(_ *txn.Tx, registry index.Registry) error {
 		if _, isChange := request.GetChangedName(); isChange {
 			response.Id, response.IsOutdated, failure = registry.ApplyRequest(request, clusterVersion)
@@ -66,6 +66,18 @@ func HandleRequest(
 	}
 	response.Indexes, response.ChangeCount = registry.ListStatuses(shardCount), registry.ChangeCount
 	return response, nil
+}
+
+// MigrateIndexes returns once it has suspended an index of an earlier release, or declared its replacement. The cluster must
+// have wire.Version4.
+func (b Builder) MigrateIndexes(ctx context.Context) error {
+	_, err := updateRegistry(txn.WaiveMaintenance(ctx), b.Engine, func(tx *txn.Tx, registry index.Registry) error {
+		if !registry.MigrateIndexes() {
+			return tx.Wait()
+		}
+		return nil
+	})
+	return err
 }
 
 // WaitForWarnings returns the warning or error of each index that has one, by name, once they differ from previous.
