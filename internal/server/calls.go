@@ -74,6 +74,9 @@ func (r *callRunner) startCall(request *wire.CallRequest, reply func(*wire.Respo
 			"server %s is running %d function calls", r.instance.server.config.Name, r.runningCount)})
 		return
 	}
+	if request.Caller != nil && r.instance.layout.Load().HasVersion(wire.Version4) {
+		request.Caller.NameHash = wire.HashPrincipal(request.Caller.Name)
+	}
 	r.runningCount++
 	startedAt := time.Since(r.instance.startTime)
 	r.worker.StartCall(request, func(response *wire.Response) {

@@ -11,7 +11,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/net/auth"
 )
 
-// A server that was down or paused may have missed a change of roles or revocations. Until it has caught up, it cannot
+// A server that was down, paused or cut off may have missed a change of roles or revocations. Until it has caught up, it cannot
 // tell a valid credential from a revoked one, so it serves only other servers, with whose help it catches up.
 
 // rightsTimeout is how long an authentication or an administrative request waits for the server to catch up.
@@ -33,7 +33,7 @@ func (outdatedRightsError) Unwrap() error { return auth.ErrProviderUnavailable }
 func (s *Server) startRightsTasks(ctx, lifetime context.Context) {
 	_ = s.metadata.FetchFromPeers(ctx) // so that the instance refuses a revoked server; CatchUp repeats it
 	s.config.Authenticator.SetRoleSource(s.listRoles, s.hasCurrentRights)
-	s.tasks.Go(func() { s.rightsFreshness.Run(lifetime, s.catchUpRights, s.logger) })
+	s.tasks.Go(func() { s.rightsFreshness.Run(lifetime, s.catchUpRights, s.mayBeIsolated, s.logger) })
 	s.tasks.Go(func() { s.legacyRights.Run(lifetime) })
 	s.tasks.Go(func() { s.runFileRevocations(lifetime) })
 }
@@ -44,6 +44,11 @@ func (s *Server) catchUpRights(ctx context.Context) error {
 		return errors.New("the server is starting or stopping")
 	}
 	return s.metadata.CatchUp(ctx)
+}
+
+func (s *Server) mayBeIsolated() bool {
+	current := s.instance.Load()
+	return current != nil && current.isUnhealthySessionServer.Load()
 }
 
 func (s *Server) hasCurrentRights() bool {

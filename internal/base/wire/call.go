@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/funcabi"
@@ -17,6 +19,12 @@ const maxWorkerRequestBytes = 64 << 20
 // GetAttemptID returns the ID under which the call's outcome is recorded.
 func (r *CallRecord) GetAttemptID() AttemptID {
 	return AttemptID{Time: r.AttemptTime, Nonce: r.AttemptNonce}
+}
+
+// HashPrincipal returns Caller.NameHash, which is never 0.
+func HashPrincipal(name string) uint64 {
+	digest := sha256.Sum256([]byte(name))
+	return binary.BigEndian.Uint64(digest[:]) | 1
 }
 
 // GetTimeout returns how long a server works on r.

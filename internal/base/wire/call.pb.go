@@ -181,6 +181,7 @@ type Caller struct {
 	IsRestricted  bool                   `protobuf:"varint,2,opt,name=is_restricted,json=isRestricted,proto3" json:"is_restricted,omitempty"` // to the prefixes below; otherwise it may use every application key
 	ReadPrefixes  []string               `protobuf:"bytes,3,rep,name=read_prefixes,json=readPrefixes,proto3" json:"read_prefixes,omitempty"`
 	WritePrefixes []string               `protobuf:"bytes,4,rep,name=write_prefixes,json=writePrefixes,proto3" json:"write_prefixes,omitempty"`
+	NameHash      uint64                 `protobuf:"fixed64,5,opt,name=name_hash,json=nameHash,proto3" json:"name_hash,omitempty"` // HashPrincipal of name, set by the server that runs the call; 0 below cluster version 4
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -243,6 +244,13 @@ func (x *Caller) GetWritePrefixes() []string {
 	return nil
 }
 
+func (x *Caller) GetNameHash() uint64 {
+	if x != nil {
+		return x.NameHash
+	}
+	return 0
+}
+
 // CallResult is the result or the error of a function whose reads were valid (C2).
 type CallResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -251,6 +259,7 @@ type CallResult struct {
 	IsCommitted   bool                   `protobuf:"varint,3,opt,name=is_committed,json=isCommitted,proto3" json:"is_committed,omitempty"` // this attempt has committed writes, so the client should acknowledge it
 	IsReplayed    bool                   `protobuf:"varint,4,opt,name=is_replayed,json=isReplayed,proto3" json:"is_replayed,omitempty"`    // value is that of an earlier call with the idempotency key
 	RunCount      uint32                 `protobuf:"varint,5,opt,name=run_count,json=runCount,proto3" json:"run_count,omitempty"`
+	CallerHash    uint64                 `protobuf:"fixed64,6,opt,name=caller_hash,json=callerHash,proto3" json:"caller_hash,omitempty"` // as in CallRecord; the front end removes it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,6 +325,13 @@ func (x *CallResult) GetIsReplayed() bool {
 func (x *CallResult) GetRunCount() uint32 {
 	if x != nil {
 		return x.RunCount
+	}
+	return 0
+}
+
+func (x *CallResult) GetCallerHash() uint64 {
+	if x != nil {
+		return x.CallerHash
 	}
 	return 0
 }
@@ -438,6 +454,7 @@ type CallRecord struct {
 	AttemptTime   uint64                 `protobuf:"varint,1,opt,name=attempt_time,json=attemptTime,proto3" json:"attempt_time,omitempty"`
 	AttemptNonce  uint64                 `protobuf:"fixed64,2,opt,name=attempt_nonce,json=attemptNonce,proto3" json:"attempt_nonce,omitempty"`
 	Result        []byte                 `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
+	CallerHash    uint64                 `protobuf:"fixed64,4,opt,name=caller_hash,json=callerHash,proto3" json:"caller_hash,omitempty"` // Caller.name_hash of the only principal, besides administrators, that may read result; 0: any
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -493,6 +510,13 @@ func (x *CallRecord) GetResult() []byte {
 	return nil
 }
 
+func (x *CallRecord) GetCallerHash() uint64 {
+	if x != nil {
+		return x.CallerHash
+	}
+	return 0
+}
+
 var File_qgraph_wire_v1_call_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_call_proto_rawDesc = "" +
@@ -517,12 +541,13 @@ const file_qgraph_wire_v1_call_proto_rawDesc = "" +
 	"\n" +
 	"annotation\x18\xaa\x01 \x01(\tR\n" +
 	"annotationB\x12\n" +
-	"\x10_idempotency_key\"\x8d\x01\n" +
+	"\x10_idempotency_key\"\xaa\x01\n" +
 	"\x06Caller\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\ris_restricted\x18\x02 \x01(\bR\fisRestricted\x12#\n" +
 	"\rread_prefixes\x18\x03 \x03(\tR\freadPrefixes\x12%\n" +
-	"\x0ewrite_prefixes\x18\x04 \x03(\tR\rwritePrefixes\"\xb8\x01\n" +
+	"\x0ewrite_prefixes\x18\x04 \x03(\tR\rwritePrefixes\x12\x1b\n" +
+	"\tname_hash\x18\x05 \x01(\x06R\bnameHash\"\xd9\x01\n" +
 	"\n" +
 	"CallResult\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x123\n" +
@@ -530,7 +555,9 @@ const file_qgraph_wire_v1_call_proto_rawDesc = "" +
 	"\fis_committed\x18\x03 \x01(\bR\visCommitted\x12\x1f\n" +
 	"\vis_replayed\x18\x04 \x01(\bR\n" +
 	"isReplayed\x12\x1b\n" +
-	"\trun_count\x18\x05 \x01(\rR\brunCount\"\\\n" +
+	"\trun_count\x18\x05 \x01(\rR\brunCount\x12\x1f\n" +
+	"\vcaller_hash\x18\x06 \x01(\x06R\n" +
+	"callerHash\"\\\n" +
 	"\rFunctionError\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1d\n" +
@@ -538,12 +565,14 @@ const file_qgraph_wire_v1_call_proto_rawDesc = "" +
 	"cause_code\x18\x03 \x01(\tR\tcauseCode\"P\n" +
 	"\rForwardedCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12/\n" +
-	"\x04call\x18\x02 \x01(\v2\x1b.qgraph.wire.v1.CallRequestR\x04call\"l\n" +
+	"\x04call\x18\x02 \x01(\v2\x1b.qgraph.wire.v1.CallRequestR\x04call\"\x8d\x01\n" +
 	"\n" +
 	"CallRecord\x12!\n" +
 	"\fattempt_time\x18\x01 \x01(\x04R\vattemptTime\x12#\n" +
 	"\rattempt_nonce\x18\x02 \x01(\x06R\fattemptNonce\x12\x16\n" +
-	"\x06result\x18\x03 \x01(\fR\x06resultB6Z4github.com/dalmoor-freight/qgraph/internal/base/wireb\x06proto3"
+	"\x06result\x18\x03 \x01(\fR\x06result\x12\x1f\n" +
+	"\vcaller_hash\x18\x04 \x01(\x06R\n" +
+	"callerHashB6Z4github.com/dalmoor-freight/qgraph/internal/base/wireb\x06proto3"
 
 var (
 	file_qgraph_wire_v1_call_proto_rawDescOnce sync.Once

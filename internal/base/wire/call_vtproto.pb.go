@@ -65,6 +65,7 @@ func (m *Caller) CloneVT() *Caller {
 	r := new(Caller)
 	r.Name = m.Name
 	r.IsRestricted = m.IsRestricted
+	r.NameHash = m.NameHash
 	if rhs := m.ReadPrefixes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -95,6 +96,7 @@ func (m *CallResult) CloneVT() *CallResult {
 	r.IsCommitted = m.IsCommitted
 	r.IsReplayed = m.IsReplayed
 	r.RunCount = m.RunCount
+	r.CallerHash = m.CallerHash
 	if rhs := m.Value; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -155,6 +157,7 @@ func (m *CallRecord) CloneVT() *CallRecord {
 	r := new(CallRecord)
 	r.AttemptTime = m.AttemptTime
 	r.AttemptNonce = m.AttemptNonce
+	r.CallerHash = m.CallerHash
 	if rhs := m.Result; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -328,6 +331,12 @@ func (m *Caller) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NameHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.NameHash))
+		i--
+		dAtA[i] = 0x29
+	}
 	if len(m.WritePrefixes) > 0 {
 		for iNdEx := len(m.WritePrefixes) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.WritePrefixes[iNdEx])
@@ -395,6 +404,12 @@ func (m *CallResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CallerHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CallerHash))
+		i--
+		dAtA[i] = 0x31
 	}
 	if m.RunCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunCount))
@@ -574,6 +589,12 @@ func (m *CallRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CallerHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CallerHash))
+		i--
+		dAtA[i] = 0x21
+	}
 	if len(m.Result) > 0 {
 		i -= len(m.Result)
 		copy(dAtA[i:], m.Result)
@@ -678,6 +699,9 @@ func (m *Caller) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.NameHash != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -704,6 +728,9 @@ func (m *CallResult) SizeVT() (n int) {
 	}
 	if m.RunCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RunCount))
+	}
+	if m.CallerHash != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -763,6 +790,9 @@ func (m *CallRecord) SizeVT() (n int) {
 	l = len(m.Result)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CallerHash != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1323,6 +1353,16 @@ func (m *Caller) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.WritePrefixes = append(m.WritePrefixes, stringValue)
 			iNdEx = postIndex
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NameHash", wireType)
+			}
+			m.NameHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NameHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1500,6 +1540,16 @@ func (m *CallResult) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallerHash", wireType)
+			}
+			m.CallerHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CallerHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1867,6 +1917,16 @@ func (m *CallRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Result = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallerHash", wireType)
+			}
+			m.CallerHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CallerHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1955,8 +1955,9 @@ type Answer struct {
 	// If expired: the attempt is within the retention period, so its first participant would still
 	// have the record of a commit that was never acknowledged.
 	WithinRetention bool   `protobuf:"varint,7,opt,name=within_retention,json=withinRetention,proto3" json:"within_retention,omitempty"`
-	Time            uint64 `protobuf:"varint,8,opt,name=time,proto3" json:"time,omitempty"`                                // if prepared or sealed: the vote's time; if committed: the commit time (H1)
-	CallResult      []byte `protobuf:"bytes,140,opt,name=call_result,json=callResult,proto3" json:"call_result,omitempty"` // if the attempt is a call that has committed
+	Time            uint64 `protobuf:"varint,8,opt,name=time,proto3" json:"time,omitempty"`                                  // if prepared or sealed: the vote's time; if committed: the commit time (H1)
+	CallResult      []byte `protobuf:"bytes,140,opt,name=call_result,json=callResult,proto3" json:"call_result,omitempty"`   // if the attempt is a call that has committed
+	CallerHash      uint64 `protobuf:"fixed64,141,opt,name=caller_hash,json=callerHash,proto3" json:"caller_hash,omitempty"` // as in CallRecord
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2052,6 +2053,13 @@ func (x *Answer) GetCallResult() []byte {
 		return x.CallResult
 	}
 	return nil
+}
+
+func (x *Answer) GetCallerHash() uint64 {
+	if x != nil {
+		return x.CallerHash
+	}
+	return 0
 }
 
 // ShardRequest is a request that changes no durable state and may be repeated.
@@ -2911,7 +2919,7 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	" \x01(\bR\x0fomitsOtherVotes\x12\x1f\n" +
 	"\vcommit_time\x18\t \x01(\x04R\n" +
 	"commitTime\x12\x14\n" +
-	"\x05clock\x18\b \x01(\fR\x05clockJ\x04\b\x0f\x10\x10\"\x88\x02\n" +
+	"\x05clock\x18\b \x01(\fR\x05clockJ\x04\b\x0f\x10\x10\"\xaa\x02\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x122\n" +
@@ -2922,7 +2930,9 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\x10within_retention\x18\a \x01(\bR\x0fwithinRetention\x12\x12\n" +
 	"\x04time\x18\b \x01(\x04R\x04time\x12 \n" +
 	"\vcall_result\x18\x8c\x01 \x01(\fR\n" +
-	"callResult\"\xa3\x05\n" +
+	"callResult\x12 \n" +
+	"\vcaller_hash\x18\x8d\x01 \x01(\x06R\n" +
+	"callerHash\"\xa3\x05\n" +
 	"\fShardRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12/\n" +

@@ -632,6 +632,7 @@ func (m *Answer) CloneVT() *Answer {
 	r.Index = m.Index
 	r.WithinRetention = m.WithinRetention
 	r.Time = m.Time
+	r.CallerHash = m.CallerHash
 	if rhs := m.OwnClock; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2754,6 +2755,14 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CallerHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CallerHash))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe9
+	}
 	if len(m.CallResult) > 0 {
 		i -= len(m.CallResult)
 		copy(dAtA[i:], m.CallResult)
@@ -4368,6 +4377,9 @@ func (m *Answer) SizeVT() (n int) {
 	l = len(m.CallResult)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CallerHash != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9702,6 +9714,16 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.CallResult = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 141:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallerHash", wireType)
+			}
+			m.CallerHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CallerHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -132,7 +132,7 @@ func (a *Authenticator) newListenerTLS(selectCertificate func(*credentials) *tls
 }
 
 // GetDialerTLS returns the configuration for connections to other servers. It follows reloads,
-// except for the set of authorities.
+// except that an added authority needs another call.
 func (a *Authenticator) GetDialerTLS() *tls.Config {
 	if a == nil {
 		return nil
@@ -161,7 +161,9 @@ func (a *Authenticator) Authenticate(connection *tls.ConnectionState, token stri
 	case token != "":
 		principal, err = a.state.Load().verifyToken(token, a.provider)
 	case connection != nil && len(connection.VerifiedChains) > 0:
-		principal, err = parseCertificate(connection.VerifiedChains[0][0])
+		if principal, err = parseCertificate(connection.VerifiedChains[0][0]); err == nil {
+			principal.signers = listSigners(connection)
+		}
 	default:
 		return nil, ErrNoCredential
 	}

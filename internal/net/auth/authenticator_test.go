@@ -9,7 +9,9 @@ import (
 	"net/http/httptest"
 	"os"
 	"reflect"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -230,4 +232,55 @@ func BenchmarkAuthenticateToken(b *testing.B) {
 		_, err := authenticator.Authenticate(nil, token)
 		requireNoError(b, err)
 	}
+}
+
+func TestRemovedAuthorityEndsItsConnections(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		old, oldPeer := createAuthority(t)
+		kept, authenticator := createAuthority(t)
+		oldTrust, oldErr := os.ReadFile(old.GetTrustPath())
+		keptTrust, keptErr := os.ReadFile(kept.GetTrustPath())
+		combinedTrust := slices.Concat(oldTrust, keptTrust)
+		requireNoError(t, errors.Join(oldErr, keptErr, os.WriteFile(old.GetTrustPath(), combinedTrust, 0o644),
+			os.WriteFile(kept.GetTrustPath(), combinedTrust, 0o644), authenticator.Reload(), oldPeer.Reload()))
+		principals := map[Issuer][]*Principal{}
+		for _, issuer := range []Issuer{old, kept} {
+			token, err := issuer.IssueToken("alice", Rights{Admin: true}, time.Hour)
+			requireNoError(t, errors.Join(err, issuer.IssueClient("alice", Rights{Admin: true}, time.Hour)))
+			config, err := LoadClientTLS(kept.GetTrustPath(), issuer.GetClientPath("alice"))
+			requireNoError(t, err)
+			byCertificate, certificateErr := authenticateHandshake(authenticator, config)
+			byToken, tokenErr := authenticator.Authenticate(nil, token)
+			requireNoError(t, errors.Join(certificateErr, tokenErr))
+			principals[issuer] = []*Principal{byCertificate, byToken}
+		}
+		dialerTLS := authenticator.GetDialerTLS()
+		dialerTLS.ServerName = "localhost"
+		dialOldPeer := func() (tls.ConnectionState, error) {
+			clientSide, serverSide := net.Pipe()
+			defer func() { _ = clientSide.Close() }()
+			go func() { _, _ = io.Copy(io.Discard, tls.Server(serverSide, oldPeer.GetListenerTLS())) }()
+			requireNoError(t, clientSide.SetDeadline(time.Now().Add(time.Second))) // a pipe has no buffer for an alert
+			connection := tls.Client(clientSide, dialerTLS)
+			err := connection.Handshake()
+			return connection.ConnectionState(), err
+		}
+		link, err := dialOldPeer()
+		requireNoError(t, err)
+		var isLinkClosed atomic.Bool
+		authenticator.WatchRevocation(&link, t.Context().Done(), func() { isLinkClosed.Store(true) })
+
+		requireNoError(t, errors.Join(os.WriteFile(kept.GetTrustPath(), keptTrust, 0o644), authenticator.Reload()))
+		for issuer, authenticated := range principals {
+			for index, principal := range authenticated {
+				if err := authenticator.CheckValidity(principal); (err == nil) != (issuer == kept) {
+					t.Errorf("credential %d has the error %v; its authority is kept: %t", index, err, issuer == kept)
+				}
+			}
+		}
+		time.Sleep(2 * RecheckInterval)
+		if _, err := dialOldPeer(); err == nil || !isLinkClosed.Load() {
+			t.Errorf("a dial of a server of the removed authority has the error %v; its link is closed: %t", err, isLinkClosed.Load())
+		}
+	})
 }

@@ -17,7 +17,7 @@ func TestNullPrefixIsRefused(t *testing.T) {
 			claims := jwt.MapClaims{"sub": "alice", "aud": tokenAudience, "exp": 1 << 40, claim: []any{"truck/", prefix}}
 			token, err := jwt.NewWithClaims(jwt.SigningMethodES256, claims).SignedString(key)
 			requireNoError(t, err)
-			principal, err := parseToken(token, jwt.VerificationKeySet{Keys: []jwt.VerificationKey{key.Public()}})
+			principal, err := parseToken(token, []tokenKey{{publicKey: key.Public()}})
 			if canRead := err == nil && principal.CanRead("invoice/1"); canRead != (prefix != nil) {
 				t.Errorf("with %q: [%#v], the right to read every key is %v (%v)", claim, prefix, canRead, err)
 			}

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
 	"errors"
@@ -92,14 +93,28 @@ func parseCertificate(certificate *x509.Certificate) (*Principal, error) {
 }
 
 // parseToken verifies a token against keys and returns its principal.
-func parseToken(token string, keys jwt.VerificationKeySet) (*Principal, error) {
-	var claims tokenClaims
-	expiry, err := verifyClaims(token, &claims, func(*jwt.Token) (any, error) { return keys, nil },
-		jwt.WithValidMethods([]string{jwt.SigningMethodES256.Alg()}), jwt.WithAudience(tokenAudience))
-	if err != nil {
-		return nil, err
+func parseToken(token string, keys []tokenKey) (*Principal, error) {
+	err := errors.New("the CA file has no token key")
+	for _, key := range keys {
+		var claims tokenClaims
+		var expiry time.Time
+		expiry, err = verifyClaims(token, &claims, func(*jwt.Token) (any, error) { return key.publicKey, nil },
+			jwt.WithValidMethods([]string{jwt.SigningMethodES256.Alg()}), jwt.WithAudience(tokenAudience))
+		if err == nil {
+			return &Principal{Name: claims.Subject, Rights: claims.Rights, Expiry: expiry, signers: []string{key.signer}}, CheckName(claims.Subject)
+		} else if !errors.Is(err, jwt.ErrTokenSignatureInvalid) {
+			break
+		}
 	}
-	return &Principal{Name: claims.Subject, Rights: claims.Rights, Expiry: expiry}, CheckName(claims.Subject)
+	return nil, err
+}
+
+// listSigners returns Principal.signers for the certificate of the other side of connection.
+func listSigners(connection *tls.ConnectionState) (signers []string) {
+	for _, chain := range connection.VerifiedChains {
+		signers = append(signers, string(chain[len(chain)-1].RawSubjectPublicKeyInfo))
+	}
+	return signers
 }
 
 // verifyClaims decodes a token into claims. Only its "nbf" has a leeway, because CheckValidity enforces the exact expiry.

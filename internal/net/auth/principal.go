@@ -48,6 +48,9 @@ type Principal struct {
 	Groups []string
 	// keyMaterial is that of the provider's key that has signed the token of such a user.
 	keyMaterial string
+	// signers has the public key of each authority that the certificate chains to, or the key that has signed the cluster's
+	// own token, as a SubjectPublicKeyInfo. The credential is valid while the trust file has one of them.
+	signers []string
 	// claims is the payload of that token, from which roles take the values of ranges.
 	claims map[string]any
 }

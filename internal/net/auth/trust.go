@@ -2,6 +2,7 @@ package auth
 
 import (
 	"cmp"
+	"crypto"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/base64"
@@ -11,8 +12,6 @@ import (
 	"os"
 	"regexp"
 	"time"
-
-	"github.com/golang-jwt/jwt/v5"
 )
 
 // A trust file holds PEM blocks for authorities, and one text line for each token key and revoked name. Other TLS
@@ -33,8 +32,14 @@ type trust struct {
 	pemText               []byte // the file without its revocations
 	authorityCertificates []*x509.Certificate
 	authorities           *x509.CertPool
-	tokenKeys             jwt.VerificationKeySet
+	tokenKeys             []tokenKey
+	signers               map[string]bool // see Principal.signers
 	revokedNames          map[string]bool
+}
+
+type tokenKey struct {
+	publicKey crypto.PublicKey
+	signer    string
 }
 
 func loadTrust(path string) (*trust, error) {
@@ -50,7 +55,7 @@ func loadTrust(path string) (*trust, error) {
 }
 
 func parseTrust(content []byte) (_ *trust, err error) {
-	parsed := &trust{authorities: x509.NewCertPool()}
+	parsed := &trust{authorities: x509.NewCertPool(), signers: map[string]bool{}}
 	if parsed.pemText, parsed.revokedNames, err = splitRevokedLines(content); err != nil {
 		return nil, err
 	}
@@ -86,12 +91,14 @@ func (t *trust) addBlock(block *pem.Block) error {
 		}
 		t.authorities.AddCert(certificate)
 		t.authorityCertificates = append(t.authorityCertificates, certificate)
+		t.signers[string(certificate.RawSubjectPublicKeyInfo)] = true
 	case publicKeyBlock:
 		key, err := x509.ParsePKIXPublicKey(block.Bytes)
 		if err != nil {
 			return err
 		}
-		t.tokenKeys.Keys = append(t.tokenKeys.Keys, key)
+		t.tokenKeys = append(t.tokenKeys, tokenKey{key, string(block.Bytes)})
+		t.signers[string(block.Bytes)] = true
 	}
 	return nil
 }

@@ -39,7 +39,7 @@ func TestRevokeKeepsEarlierRevocationsAndTokenKey(t *testing.T) {
 		loaded, err := loadTrust(issuer.GetTrustPath())
 		requireNoError(t, err)
 		names := strings.Join(slices.Sorted(maps.Keys(loaded.revokedNames)), " ")
-		if keyCount := len(loaded.tokenKeys.Keys); names != expected || keyCount != 1 {
+		if keyCount := len(loaded.tokenKeys); names != expected || keyCount != 1 {
 			t.Errorf("%q: got %q and %d token keys, expected %q and 1", suffix, names, keyCount, expected)
 		}
 	}

@@ -31,8 +31,11 @@ func (a *Authenticator) CheckValidity(principal *Principal) error {
 	if !principal.Expiry.IsZero() && time.Now().After(principal.Expiry) {
 		return fmt.Errorf("credential of %q expired at %s", principal.Name, principal.Expiry.UTC().Format(time.RFC3339))
 	}
-	isRevoked := a.isRevokedInCluster.Load()
-	if a.state.Load().revokedNames[principal.Name] || isRevoked != nil && (*isRevoked)(principal.Name) {
+	state, isRevoked := a.state.Load(), a.isRevokedInCluster.Load()
+	if len(principal.signers) > 0 && !slices.ContainsFunc(principal.signers, func(signer string) bool { return state.signers[signer] }) {
+		return fmt.Errorf("the CA file no longer has the authority or the token key of the credential of %q", principal.Name)
+	}
+	if state.revokedNames[principal.Name] || isRevoked != nil && (*isRevoked)(principal.Name) {
 		return newRevokedError(principal)
 	}
 	if a.provider.hasWithdrawnKey(principal) {
@@ -63,7 +66,7 @@ func (a *Authenticator) WatchValidity(principal *Principal, onInvalid func(error
 }
 
 // WatchRevocation calls onRevoked, on another goroutine, if the certificate of the other side of an
-// authenticated connection is revoked before done is closed. It ignores expiry, so that a connection
+// authenticated connection is revoked, or its authority is removed, before done is closed. It ignores expiry, so that a connection
 // between servers outlasts the renewal of their certificates.
 func (a *Authenticator) WatchRevocation(connection *tls.ConnectionState, done <-chan struct{}, onRevoked func()) {
 	if a == nil {
@@ -74,7 +77,7 @@ func (a *Authenticator) WatchRevocation(connection *tls.ConnectionState, done <-
 		go onRevoked()
 		return
 	}
-	go a.pollValidity(&Principal{Name: principal.Name}, done, func(error) { onRevoked() })
+	go a.pollValidity(&Principal{Name: principal.Name, signers: listSigners(connection)}, done, func(error) { onRevoked() })
 }
 
 func (a *Authenticator) pollValidity(principal *Principal, done <-chan struct{}, onInvalid func(error)) {

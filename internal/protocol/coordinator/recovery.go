@@ -193,7 +193,7 @@ func (t *Table) handleResolverAnswer(r *row, p *participantState, answer *wire.A
 	isInconclusive := isCommitted && p.shard != r.retainingShard && vclock.Clock(answer.OwnClock).FindIndex(r.retainingShard) != 0
 	switch {
 	case isCommitted && r.isOwnCommit(answer):
-		r.respond(&wire.Response{Committed: true, Call: &wire.CallResult{Value: slices.Clone(answer.CallResult)}})
+		r.respond(&wire.Response{Committed: true, Call: &wire.CallResult{Value: slices.Clone(answer.CallResult), CallerHash: answer.CallerHash}})
 	case isCommitted && !isInconclusive:
 		r.respond(&wire.Response{}) // the shard's one vote under this ID was for another commit (S2)
 	case answer.State == wire.AttemptState_ATTEMPT_STATE_ABORTED, isExpired && answer.WithinRetention && p.shard == r.retainingShard:

@@ -102,6 +102,6 @@ func (vl *voteLog) closeCalls(v *vote) {
 func (s *Shard) addCallRecords(part *wire.Part) {
 	for _, call := range part.Calls {
 		s.executor.addResultBytes(len(call.Result))
-		s.records.Add(outcome.Record{ID: call.GetAttemptID(), IsCommitted: true, IsRetaining: true, CallResult: call.Result})
+		s.records.Add(outcome.Record{ID: call.GetAttemptID(), IsCommitted: true, IsRetaining: true, CallResult: call.Result, CallerHash: call.CallerHash})
 	}
 }

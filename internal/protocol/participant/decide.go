@@ -214,7 +214,7 @@ func (d *decider) answerFromRecord(from uint32, decisionRequest *wire.DecisionRe
 	answer := &wire.Answer{State: wire.AttemptState_ATTEMPT_STATE_ABORTED}
 	if r.IsCommitted {
 		answer = &wire.Answer{State: wire.AttemptState_ATTEMPT_STATE_COMMITTED, Run: r.Run, OwnClock: r.OwnClock, Time: r.CommitTime}
-		if answer.CallResult = r.CallResult; decisionRequest.OmitsOtherVotes {
+		if answer.CallResult, answer.CallerHash = r.CallResult, r.CallerHash; decisionRequest.OmitsOtherVotes {
 			answer.OwnClock = vclock.Clock(nil).Append(vclock.Entry{Shard: d.number, Index: r.OwnClock.FindIndex(d.number)})
 		}
 	}

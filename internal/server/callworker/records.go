@@ -43,7 +43,11 @@ func addCallRecords(commit *wire.Commit, members []txn.Member) {
 }
 
 func (c *call) buildRecord() *wire.CallRecord {
-	return &wire.CallRecord{AttemptTime: c.request.AttemptTime, AttemptNonce: c.request.AttemptNonce, Result: c.result}
+	record := &wire.CallRecord{AttemptTime: c.request.AttemptTime, AttemptNonce: c.request.AttemptNonce, Result: c.result}
+	if len(c.result) > 0 {
+		record.CallerHash = c.request.Caller.GetNameHash()
+	}
+	return record
 }
 
 // recordRefusal takes the failure, which may be nil, of an attempt that has carried c.

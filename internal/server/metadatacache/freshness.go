@@ -13,10 +13,12 @@ const (
 	maxPause          = ExchangeTimeout
 	freshnessInterval = 50 * time.Millisecond
 	warningInterval   = time.Minute
+	// maxIsolation is the longest that a server trusts its rights while it reaches too few servers to hear of a change.
+	maxIsolation = 30 * time.Second
 )
 
-// Freshness tracks whether a server has fetched the revocations and roles that changed while its process was down or
-// paused. The zero value has not. It is safe for concurrent use.
+// Freshness tracks whether a server has fetched the revocations and roles that changed while its process was down,
+// paused or cut off. The zero value has not. It is safe for concurrent use.
 type Freshness struct {
 	lastTickTime   atomic.Pointer[time.Time]
 	lastTickWallNs atomic.Int64  // the monotonic clock stops while the host is suspended
@@ -25,22 +27,31 @@ type Freshness struct {
 	isFailing      atomic.Bool
 }
 
-// Run calls catchUp at the start and after each pause, until it succeeds. It returns when ctx ends.
-func (f *Freshness) Run(ctx context.Context, catchUp func(context.Context) error, logger *slog.Logger) {
+// Run calls catchUp at the start and after each pause, until it succeeds. While mayBeIsolated holds, a call must
+// also succeed after each maxIsolation. It returns when ctx ends.
+func (f *Freshness) Run(ctx context.Context, catchUp func(context.Context) error, mayBeIsolated func() bool, logger *slog.Logger) {
 	f.recordTick(time.Now())
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { runPeriodically(ctx, freshnessInterval, func() { f.recordTick(time.Now()) }) })
 	nextWarningTime := time.Now().Add(ExchangeTimeout) // servers that start together fail at first
+	lastContactTime := time.Now()
 	runPeriodically(ctx, freshnessInterval, func() {
+		if !mayBeIsolated() {
+			lastContactTime = time.Now()
+		}
 		epoch := f.epoch.Load()
-		if epoch == f.confirmedEpoch.Load() {
+		isConfirmed := epoch == f.confirmedEpoch.Load()
+		if isConfirmed && time.Since(lastContactTime) < maxIsolation {
 			return
 		}
 		err := catchUp(ctx)
 		f.isFailing.Store(err != nil)
 		if err == nil {
 			f.confirmedEpoch.Store(epoch)
+			lastContactTime = time.Now()
+		} else if isConfirmed {
+			f.Invalidate()
 		} else if ctx.Err() == nil && time.Now().After(nextWarningTime) {
 			logger.Warn("refusing clients until the current roles and revocations are known", "error", err)
 			nextWarningTime = time.Now().Add(warningInterval)

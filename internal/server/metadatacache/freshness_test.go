@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"log/slog"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,7 +15,7 @@ import (
 // startFreshness returns a Freshness of which each catch-up waits for its result.
 func startFreshness(t *testing.T) (*Freshness, chan<- error) {
 	freshness, results := new(Freshness), make(chan error)
-	go freshness.Run(t.Context(), func(context.Context) error { return <-results }, slog.New(slog.DiscardHandler))
+	go freshness.Run(t.Context(), func(context.Context) error { return <-results }, func() bool { return false }, slog.New(slog.DiscardHandler))
 	return freshness, results
 }
 
@@ -61,5 +62,31 @@ func TestRightsAreOutdatedAfterASuspendOfTheHost(t *testing.T) {
 			t.Errorf("IsCurrent was %v before the suspend, %v after it and %v after a tick, expected true, false, false",
 				wasCurrent, isCurrentAtOnce, freshness.IsCurrent())
 		}
+	})
+}
+
+func TestRightsOfAnIsolatedServerExpire(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		var freshness Freshness
+		var isUnhealthy, isCutOff atomic.Bool
+		catchUp := func(context.Context) error {
+			if isCutOff.Load() {
+				return io.EOF
+			}
+			return nil
+		}
+		go freshness.Run(t.Context(), catchUp, isUnhealthy.Load, slog.New(slog.DiscardHandler))
+		expectEpochAfter := func(duration time.Duration, state string, expected uint64) {
+			if time.Sleep(duration); freshness.GetEpoch() != expected {
+				t.Fatalf("%s, the epoch is %d, expected %d", state, freshness.GetEpoch(), expected)
+			}
+		}
+		isUnhealthy.Store(true)
+		expectEpochAfter(3*maxIsolation+time.Second, "while the server is only slow", 1)
+		isCutOff.Store(true)
+		expectEpochAfter(maxIsolation/2, "soon after it is cut off", 1)
+		expectEpochAfter(maxIsolation/2, "after maxIsolation", 0)
+		isCutOff.Store(false)
+		expectEpochAfter(time.Second, "after its return", 2)
 	})
 }

@@ -13,7 +13,8 @@ import (
 //
 // The encoding is the attempt's time and nonce (8 bytes each, big endian; also its key in
 // storage.Records), the run (8 bytes), a flags byte, the clock's length (varint), the clock and, with
-// commitTimeFlag, the commit time (8 bytes). With callResultFlag, a result's length (varint) and bytes follow.
+// commitTimeFlag, the commit time (8 bytes). With callResultFlag, a result's length (varint) and bytes follow,
+// and with callerFlag 8 bytes.
 type Record struct {
 	ID          wire.AttemptID
 	Run         uint64 // if committed
@@ -22,6 +23,7 @@ type Record struct {
 	OwnClock    vclock.Clock // if committed: the index of every participant's vote
 	CommitTime  uint64       // if committed (H1)
 	CallResult  []byte       // of a committed call (C1)
+	CallerHash  uint64       // see wire.CallRecord
 }
 
 const (
@@ -32,6 +34,7 @@ const (
 	retainingFlag  = 2
 	commitTimeFlag = 4
 	callResultFlag = 8
+	callerFlag     = 16
 )
 
 // AppendKey appends the key of the record of id in storage.Records to data.
@@ -54,6 +57,9 @@ func (r Record) AppendTo(data []byte) []byte {
 	if len(r.CallResult) > 0 {
 		flags |= callResultFlag
 	}
+	if r.CallerHash != 0 {
+		flags |= callerFlag
+	}
 	data = append(binary.BigEndian.AppendUint64(AppendKey(data, r.ID), r.Run), flags)
 	data = append(binary.AppendUvarint(data, uint64(len(r.OwnClock))), r.OwnClock...)
 	if r.CommitTime != 0 {
@@ -61,6 +67,9 @@ func (r Record) AppendTo(data []byte) []byte {
 	}
 	if len(r.CallResult) > 0 {
 		data = append(binary.AppendUvarint(data, uint64(len(r.CallResult))), r.CallResult...)
+	}
+	if r.CallerHash != 0 {
+		data = binary.BigEndian.AppendUint64(data, r.CallerHash)
 	}
 	return data
 }
@@ -86,9 +95,16 @@ func decodeRecord(data []byte) (r Record, length int, err error) {
 			return r, 0, errors.New("outcome record is shorter than its result")
 		}
 	}
+	var callerHash uint64
+	if flags&callerFlag != 0 {
+		if len(rest) < 8 {
+			return r, 0, errors.New("outcome record is shorter than its caller's hash")
+		}
+		callerHash, rest = binary.BigEndian.Uint64(rest), rest[8:]
+	}
 	return Record{
 		ID:  wire.AttemptID{Time: binary.BigEndian.Uint64(data), Nonce: binary.BigEndian.Uint64(data[8:])},
-		Run: binary.BigEndian.Uint64(data[16:]), OwnClock: clock, CommitTime: commitTime, CallResult: callResult,
+		Run: binary.BigEndian.Uint64(data[16:]), OwnClock: clock, CommitTime: commitTime, CallResult: callResult, CallerHash: callerHash,
 		IsCommitted: flags&committedFlag != 0, IsRetaining: flags&retainingFlag != 0,
 	}, len(data) - len(rest), nil
 }
@@ -106,7 +122,7 @@ func MustDecodeRecord(data []byte) (Record, int) {
 func peekRecord(data []byte) (id wire.AttemptID, length int) {
 	flags, clockBytes := data[recordHeaderBytes-1], data[recordHeaderBytes]
 	id = wire.AttemptID{Time: binary.BigEndian.Uint64(data), Nonce: binary.BigEndian.Uint64(data[8:])}
-	if flags&callResultFlag != 0 || clockBytes >= 0x80 {
+	if flags&(callResultFlag|callerFlag) != 0 || clockBytes >= 0x80 {
 		_, length = MustDecodeRecord(data)
 		return id, length
 	}

@@ -13,6 +13,7 @@ func FuzzDecodeRecord(f *testing.F) {
 	f.Add(Record{OwnClock: make([]byte, 200), CommitTime: 6}.AppendTo(nil))
 	f.Add(Record{CommitTime: 6}.AppendTo(nil))
 	f.Add(Record{CallResult: []byte{7}}.AppendTo(nil))
+	f.Add(Record{CallResult: []byte{7}, CallerHash: 9}.AppendTo(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		decoded, length, err := decodeRecord(data)
 		if err != nil {
