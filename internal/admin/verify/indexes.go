@@ -70,7 +70,7 @@ func pairEntries(ctx context.Context, connected *session.Session) (checks []*ind
 		return nil, err
 	}
 	for _, x := range index.MustCompileCatalog(registry.Catalog).ListIndexes() {
-		if x.IsReadable() {
+		if registry.IsComplete(registry.FindRecord(x.ID)) {
 			checks = append(checks, &indexCheck{Index: x, entries: make(pairTable, entryCellCount)})
 		}
 	}

@@ -79,7 +79,7 @@ func (r Registry) ReplaceIndex(definition *wire.IndexDefinition, clusterVersion 
 		return existing.Id, nil
 	case hasDefinition(pending, definition):
 		return pending.Id, nil
-	case !r.isComplete(existing):
+	case !r.IsComplete(existing):
 		return r.addRecord(record, existing)
 	}
 	record.ReplacedId, record.IsExpiryPaused = existing.Id, existing.IsExpiryPaused

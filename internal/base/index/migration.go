@@ -94,8 +94,8 @@ func (r Registry) findReplacement(record *wire.IndexRecord) *wire.IndexRecord {
 	})
 }
 
-// isComplete reports whether the index of record, which may be nil, is built and not being dropped.
-func (r Registry) isComplete(record *wire.IndexRecord) bool {
+// IsComplete reports whether the index of record, which may be nil, is built and not being dropped.
+func (r Registry) IsComplete(record *wire.IndexRecord) bool {
 	state := r.FindListed(record.GetId()).GetState()
 	return state == wire.IndexState_INDEX_STATE_READY || state == wire.IndexState_INDEX_STATE_DROPPING && record.IsSuspended && !record.IsDropped
 }
@@ -119,7 +119,7 @@ func (r Registry) MigrateIndexes() (isChanged bool) {
 		if d.affectsQueries && !record.IsSuspended {
 			record.IsSuspended, isChanged = true, true
 		}
-		if d.ambiguity != nil || record.ReplacedId != 0 || !r.isComplete(record) || r.findReplacement(record) != nil {
+		if d.ambiguity != nil || record.ReplacedId != 0 || !r.IsComplete(record) || r.findReplacement(record) != nil {
 			continue
 		}
 		definition := record.Definition.CloneVT()

@@ -44,7 +44,7 @@ func (r Registry) ListDeclared() (declared []*wire.CatalogIndex) {
 	for _, record := range r.Records {
 		if !record.IsDropped && record.Error == "" && record.ReplacedId == 0 {
 			state := wire.IndexState_INDEX_STATE_BUILDING
-			if r.isComplete(record) {
+			if r.IsComplete(record) {
 				state = wire.IndexState_INDEX_STATE_READY
 			}
 			declared = append(declared, &wire.CatalogIndex{Id: record.Id, Definition: record.Definition, State: state})
@@ -97,7 +97,7 @@ func (r Registry) advanceState(record *wire.IndexRecord, shardCount uint32) (isC
 		if replaced := r.FindRecord(record.ReplacedId); replaced != nil {
 			replaced.IsDropped, record.IsExpiryPaused, record.ReplacedId = true, replaced.IsExpiryPaused, 0
 		}
-	case record.IsSuspended && r.isComplete(record) && listed.AwaitsReplacement != r.awaitsReplacement(record):
+	case record.IsSuspended && r.IsComplete(record) && listed.AwaitsReplacement != r.awaitsReplacement(record):
 		listed.AwaitsReplacement = !listed.AwaitsReplacement
 	default:
 		return false
@@ -136,7 +136,7 @@ func (r Registry) ListStatuses(shardCount uint32) (statuses []*wire.IndexStatus)
 		case record.Error != "" && r.isRemoved(record):
 			status.State, status.Error = wire.IndexState_INDEX_STATE_FAILED, record.Error
 			status.Violation, status.HasUnfitValue = record.Violation, record.HasUnfitValue
-		case r.isComplete(record) && record.ChangedVersion <= r.InstalledVersion &&
+		case r.IsComplete(record) && record.ChangedVersion <= r.InstalledVersion &&
 			!slices.ContainsFunc(r.Records, isMaintainedPredecessor):
 			status.State, status.Progress, status.Warning = wire.IndexState_INDEX_STATE_READY, 1, describeWarning(record)
 		default:
