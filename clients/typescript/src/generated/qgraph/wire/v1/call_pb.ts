@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file qgraph/wire/v1/call.proto.
  */
 export const file_qgraph_wire_v1_call: GenFile = /*@__PURE__*/
-  fileDesc("ChlxZ3JhcGgvd2lyZS92MS9jYWxsLnByb3RvEg5xZ3JhcGgud2lyZS52MSLZAgoLQ2FsbFJlcXVlc3QSFAoMYXR0ZW1wdF90aW1lGAEgASgEEhUKDWF0dGVtcHRfbm9uY2UYAiABKAYSFgoOYXR0ZW1wdF9zZWNyZXQYDCABKAYSDQoFc2hhcmQYAyABKA0SDAoEbmFtZRgEIAEoCRILCgNrZXkYBSABKAkSEAoIYXJndW1lbnQYBiABKAwSHAoPaWRlbXBvdGVuY3lfa2V5GAcgASgJSACIAQESEgoKdGltZW91dF9tcxgIIAEoDRIYChBpZ25vcmVzX2xvY2F0aW9uGAkgASgIEiYKBmNhbGxlchgKIAEoCzIWLnFncmFwaC53aXJlLnYxLkNhbGxlchIQCghwcmlvcml0eRgLIAEoBBIaChJtYXhfcXVldWVfZGVsYXlfbXMYDSABKA0SEwoKYW5ub3RhdGlvbhiqASABKAlCEgoQX2lkZW1wb3RlbmN5X2tleSJcCgZDYWxsZXISDAoEbmFtZRgBIAEoCRIVCg1pc19yZXN0cmljdGVkGAIgASgIEhUKDXJlYWRfcHJlZml4ZXMYAyADKAkSFgoOd3JpdGVfcHJlZml4ZXMYBCADKAkihwEKCkNhbGxSZXN1bHQSDQoFdmFsdWUYASABKAwSLAoFZXJyb3IYAiABKAsyHS5xZ3JhcGgud2lyZS52MS5GdW5jdGlvbkVycm9yEhQKDGlzX2NvbW1pdHRlZBgDIAEoCBITCgtpc19yZXBsYXllZBgEIAEoCBIRCglydW5fY291bnQYBSABKA0iQgoNRnVuY3Rpb25FcnJvchIMCgRjb2RlGAEgASgJEg8KB21lc3NhZ2UYAiABKAkSEgoKY2F1c2VfY29kZRgDIAEoCSJGCg1Gb3J3YXJkZWRDYWxsEgoKAmlkGAEgASgGEikKBGNhbGwYAiABKAsyGy5xZ3JhcGgud2lyZS52MS5DYWxsUmVxdWVzdCJJCgpDYWxsUmVjb3JkEhQKDGF0dGVtcHRfdGltZRgBIAEoBBIVCg1hdHRlbXB0X25vbmNlGAIgASgGEg4KBnJlc3VsdBgDIAEoDEI2WjRnaXRodWIuY29tL2RhbG1vb3ItZnJlaWdodC9xZ3JhcGgvaW50ZXJuYWwvYmFzZS93aXJlYgZwcm90bzM");
+  fileDesc("ChlxZ3JhcGgvd2lyZS92MS9jYWxsLnByb3RvEg5xZ3JhcGgud2lyZS52MSLZAgoLQ2FsbFJlcXVlc3QSFAoMYXR0ZW1wdF90aW1lGAEgASgEEhUKDWF0dGVtcHRfbm9uY2UYAiABKAYSFgoOYXR0ZW1wdF9zZWNyZXQYDCABKAYSDQoFc2hhcmQYAyABKA0SDAoEbmFtZRgEIAEoCRILCgNrZXkYBSABKAkSEAoIYXJndW1lbnQYBiABKAwSHAoPaWRlbXBvdGVuY3lfa2V5GAcgASgJSACIAQESEgoKdGltZW91dF9tcxgIIAEoDRIYChBpZ25vcmVzX2xvY2F0aW9uGAkgASgIEiYKBmNhbGxlchgKIAEoCzIWLnFncmFwaC53aXJlLnYxLkNhbGxlchIQCghwcmlvcml0eRgLIAEoBBIaChJtYXhfcXVldWVfZGVsYXlfbXMYDSABKA0SEwoKYW5ub3RhdGlvbhiqASABKAlCEgoQX2lkZW1wb3RlbmN5X2tleSJvCgZDYWxsZXISDAoEbmFtZRgBIAEoCRIVCg1pc19yZXN0cmljdGVkGAIgASgIEhUKDXJlYWRfcHJlZml4ZXMYAyADKAkSFgoOd3JpdGVfcHJlZml4ZXMYBCADKAkSEQoJbmFtZV9oYXNoGAUgASgGIpwBCgpDYWxsUmVzdWx0Eg0KBXZhbHVlGAEgASgMEiwKBWVycm9yGAIgASgLMh0ucWdyYXBoLndpcmUudjEuRnVuY3Rpb25FcnJvchIUCgxpc19jb21taXR0ZWQYAyABKAgSEwoLaXNfcmVwbGF5ZWQYBCABKAgSEQoJcnVuX2NvdW50GAUgASgNEhMKC2NhbGxlcl9oYXNoGAYgASgGIkIKDUZ1bmN0aW9uRXJyb3ISDAoEY29kZRgBIAEoCRIPCgdtZXNzYWdlGAIgASgJEhIKCmNhdXNlX2NvZGUYAyABKAkiRgoNRm9yd2FyZGVkQ2FsbBIKCgJpZBgBIAEoBhIpCgRjYWxsGAIgASgLMhsucWdyYXBoLndpcmUudjEuQ2FsbFJlcXVlc3QiXgoKQ2FsbFJlY29yZBIUCgxhdHRlbXB0X3RpbWUYASABKAQSFQoNYXR0ZW1wdF9ub25jZRgCIAEoBhIOCgZyZXN1bHQYAyABKAwSEwoLY2FsbGVyX2hhc2gYBCABKAZCNlo0Z2l0aHViLmNvbS9kYWxtb29yLWZyZWlnaHQvcWdyYXBoL2ludGVybmFsL2Jhc2Uvd2lyZWIGcHJvdG8z");
 
 /**
  * CallRequest runs a deployed function at the leader of shard. Like a commit, it is sent once, and Resolve
@@ -140,6 +140,13 @@ export type Caller = Message<"qgraph.wire.v1.Caller"> & {
    * @generated from field: repeated string write_prefixes = 4;
    */
   writePrefixes: string[];
+
+  /**
+   * HashPrincipal of name, set by the server that runs the call; 0 below cluster version 4
+   *
+   * @generated from field: fixed64 name_hash = 5;
+   */
+  nameHash: bigint;
 };
 
 /**
@@ -183,6 +190,13 @@ export type CallResult = Message<"qgraph.wire.v1.CallResult"> & {
    * @generated from field: uint32 run_count = 5;
    */
   runCount: number;
+
+  /**
+   * as in CallRecord; the front end removes it
+   *
+   * @generated from field: fixed64 caller_hash = 6;
+   */
+  callerHash: bigint;
 };
 
 /**
@@ -263,6 +277,13 @@ export type CallRecord = Message<"qgraph.wire.v1.CallRecord"> & {
    * @generated from field: bytes result = 3;
    */
   result: Uint8Array;
+
+  /**
+   * Caller.name_hash of the only principal, besides administrators, that may read result; 0: any
+   *
+   * @generated from field: fixed64 caller_hash = 4;
+   */
+  callerHash: bigint;
 };
 
 /**
