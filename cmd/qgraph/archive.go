@@ -68,7 +68,10 @@ func (c *continuousFlags) runWriter(ctx context.Context, connected *session.Sess
 }
 
 // asOfFlags select a state of an archive.
-type asOfFlags struct{ selectorText, identityPath string }
+type asOfFlags struct {
+	selectorText, identityPath string
+	checksOnly                 bool // restore --check
+}
 
 func addAsOfFlags(command *cobra.Command) *asOfFlags {
 	source := &asOfFlags{}
@@ -120,6 +123,9 @@ func (s *asOfFlags) openReplay(ctx context.Context, location string, progress *p
 	point, err := (&archive.Archive{Store: store, Identities: identities}).FindPoint(ctx, selector)
 	if err != nil {
 		return nil, err
+	}
+	if s.checksOnly {
+		point.DisableFallback()
 	}
 	progress.Report(fmt.Sprintf("%s (--as-of %s selects it again)", point.Describe(), point.GetCursor()))
 	return &archive.Replay{Point: point, MemoryBytes: archive.DefaultMemoryBytes, Progress: progress}, nil

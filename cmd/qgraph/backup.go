@@ -118,8 +118,8 @@ func newRestoreCommand() *cobra.Command {
 		Example: "  qgraph restore fleet.backup\n  qgraph restore s3://backups/fleet --as-of 2027-03-01T14:03:20Z --identity key.txt",
 		Args:    cobra.ExactArgs(1),
 	}
-	checksOnly := command.Flags().Bool("check", false, "only check that FILE is intact, which needs no cluster")
 	source := addAsOfFlags(command)
+	command.Flags().BoolVar(&source.checksOnly, "check", false, "only check that FILE is intact, which needs no cluster")
 	validNames := command.Flags().StringArray("keep-valid", nil, "omit the backup's revocation of the credential `NAME`; repeat it for several")
 	var file *os.File
 	setDataAction(command, func(ctx context.Context, connected *session.Session, arguments []string, progress *progressPrinter) (_ string, err error) {
@@ -137,14 +137,14 @@ func newRestoreCommand() *cobra.Command {
 	})
 	restore := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
-		if source.selectorText == "latest" && !*checksOnly { // its meaning depends on the cluster
+		if source.selectorText == "latest" && !source.checksOnly { // its meaning depends on the cluster
 			return restore(command, arguments)
 		}
 		if file, err = source.openBackup(command, arguments[0]); err != nil {
 			return err
 		}
 		defer file.Close()
-		if !*checksOnly {
+		if !source.checksOnly {
 			return restore(command, arguments)
 		}
 		if err := refuseFlags(command.Flags(), "with --check, which uses no cluster", append(credentialFlagNames, "address", "keep-valid")...); err != nil {

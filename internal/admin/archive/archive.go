@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"regexp"
 	"strings"
@@ -27,6 +28,7 @@ const (
 	fullDirectory       = "full"
 	changesDirectory    = "changes"
 	recipientsDirectory = "recipients"
+	checksumsDirectory  = "checksums" // see verification.go
 	consumerDirectory   = "consumer"
 	functionsDirectory  = "functions" // see version1.go
 )
@@ -69,7 +71,7 @@ func (c cut) compare(other cut) int {
 type file struct {
 	directory string
 	cut
-	after       string // or the hash of recipients, or the ID of the consumer, or see parseLastChange
+	after       string // or the hash of recipients, a checksum, the ID of the consumer, or see parseLastChange
 	isVersion1  bool
 	isEncrypted bool
 }
@@ -157,12 +159,12 @@ func (a *Archive) putEmpty(ctx context.Context, f file) error {
 	return a.putBuffered(ctx, f, func(io.Writer) error { return nil })
 }
 
-// putStreamed stores a file while write produces it.
+// putStreamed stores a full backup while write produces it, and then its checksum if it is encrypted.
 func (a *Archive) putStreamed(ctx context.Context, f file, write func(io.Writer) error) error {
 	reader, writer := io.Pipe()
-	written := make(chan error, 1)
+	written, digest := make(chan error, 1), crc32.New(checksumTable)
 	go func() {
-		err := a.encrypt(writer, write)
+		err := a.encrypt(io.MultiWriter(digest, writer), write)
 		if written <- err; err != nil {
 			err = errors.New(err.Error()) // a store would take io.ErrUnexpectedEOF for the end of the content
 		}
@@ -171,7 +173,10 @@ func (a *Archive) putStreamed(ctx context.Context, f file, write func(io.Writer)
 	f.isEncrypted = len(a.Recipients) > 0
 	err := a.putUnlessStalled(ctx, f.getName(), reader)
 	reader.CloseWithError(err)
-	return cmp.Or(<-written, err)
+	if err = cmp.Or(<-written, err); err != nil || !f.isEncrypted {
+		return err
+	}
+	return a.putEmpty(ctx, file{directory: checksumsDirectory, cut: f.cut, after: formatChecksum(digest)})
 }
 
 // readFile calls read with the decrypted content of f.

@@ -205,7 +205,7 @@ func TestExpiryKeepsWhatLaterTimesNeed(t *testing.T) {
 		h.putFull(second)
 	}
 	h.putRanges(0, 5, 10, 15, 20, 25)
-	requireNoError(t, h.deleteExpiredFiles(t.Context(), getTime(18)))
+	requireNoError(t, h.deleteExpiredFiles(getTime(18)))
 	h.expectError(selectCursor(11), "begins at")
 	h.expectState(selectSecond(18), 15)
 	if files, err := h.listFiles(t.Context(), changesDirectory, ""); len(files) != 3 {

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -23,6 +24,9 @@ func (w *Writer) writeFullBackups(ctx context.Context, last file) file {
 	}
 	for {
 		nextExpiry := w.enforceRetention(ctx)
+		if w.damagedFulls[last.getName()] != nil {
+			dueAt = time.Now()
+		}
 		select {
 		case <-ctx.Done():
 			return last
@@ -40,8 +44,13 @@ func (w *Writer) writeFullBackups(ctx context.Context, last file) file {
 				w.enforceRetention(ctx) // the archive's disk may be full
 				return err
 			}
+			duration := time.Since(written.startedAt).Round(time.Millisecond)
+			if err := w.verifyFull(ctx, written); errors.Is(err, errDamagedFull) {
+				return errors.Join(err, w.Archive.Store.Delete(ctx, written.getName()))
+			} else if err != nil && ctx.Err() == nil {
+				w.Report(fmt.Sprintf("cannot verify the new full backup; --keep deletes no earlier file until it can: %v", err))
+			}
 			last, dueAt = written, written.finishedAt.Add(w.FullInterval)
-			duration := time.Since(last.startedAt).Round(time.Millisecond)
 			w.waitForMarker(ctx, last.cursor)
 			w.Report(fmt.Sprintf("wrote a full backup of %d objects, begun at %s, in %v", summary.ObjectCount, changefeed.FormatTime(last.startedAt), duration))
 			return nil
@@ -56,6 +65,7 @@ func (w *Writer) writeFullBackup(ctx context.Context) (full file, summary *wire.
 			return err
 		}
 		full = file{directory: fullDirectory, cut: cut{captured.FormatCursor(), captured.StartedAt, captured.FinishedAt.Add(time.Microsecond)}}
+		full.isEncrypted = len(w.Archive.Recipients) > 0
 		return w.Archive.putStreamed(ctx, full, func(output io.Writer) (err error) {
 			summary, err = captured.WriteBackup(ctx, output, backup.SilentProgress{})
 			return err

@@ -38,6 +38,9 @@ func (p *Point) GetCursor() string { return p.cursor }
 // GetCompleteTime returns a time before which p has every acknowledged commit, or the zero time.
 func (p *Point) GetCompleteTime() time.Time { return p.marker.startedAt }
 
+// DisableFallback makes a damaged full backup fail a Replay, even if an earlier one could replace it.
+func (p *Point) DisableFallback() { p.earlierFulls = nil }
+
 // ContainsTransaction reports whether p has the transaction with the given cursor.
 func (p *Point) ContainsTransaction(cursor string) bool { return cursor <= p.cursor }
 

@@ -11,6 +11,10 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/testing/bubble"
 )
 
+func (h *history) deleteExpiredFiles(oldest time.Time) error {
+	return (&Writer{Archive: h.Archive}).deleteExpiredFiles(h.t.Context(), oldest)
+}
+
 func TestWriterDeletesExpiredAndAbandonedFilesBetweenFullBackups(t *testing.T) {
 	h := newHistory(t)
 	h.putFull(0)
@@ -25,6 +29,7 @@ func TestWriterDeletesExpiredAndAbandonedFilesBetweenFullBackups(t *testing.T) {
 		requireNoError(t, os.WriteFile(path, nil, 0o600))
 		requireNoError(t, os.Chtimes(path, getTime(second), getTime(second)))
 	}
+	h.expectState(selectCursor(20), 20) // also creates the shared decoder, whose channel must not belong to the bubble
 
 	bubble.Run(t, func(t *testing.T) {
 		time.Sleep(time.Until(getTime(25)))
@@ -59,7 +64,8 @@ func TestExpiryErasesTheVersionsOfExpiredFilesOnly(t *testing.T) {
 	h := newHistory(t)
 	h.putFull(12) // an earlier run has deleted the files before it
 	store := versionedStore{h.Store, map[string]func(string) bool{}}
-	requireNoError(t, (&Archive{Store: store}).deleteExpiredFiles(t.Context(), getTime(18)))
+	h.Store = store
+	requireNoError(t, h.deleteExpiredFiles(getTime(18)))
 	for _, directory := range []string{fullDirectory, changesDirectory, functionsDirectory} {
 		for second, isExpected := range map[int]bool{11: true, 12: false, 13: false} {
 			name := filepath.Base(file{directory: directory, cut: getCut(second)}.getName())

@@ -130,7 +130,7 @@ func TestExpiryKeepsTheVersionOfTheLastRemoval(t *testing.T) {
 		h.putFull(6)
 		h.putRanges(0, 10, 35, 36)
 		h.putFunctions(functionChange{nextVersion, 30, 35}, &wire.FunctionDeployment{MinVersion: nextVersion})
-		requireNoError(t, h.deleteExpiredFiles(t.Context(), getTime(8)))
+		requireNoError(t, h.deleteExpiredFiles(getTime(8)))
 		if version := h.readFunctionVersion(selectSecond(10), backup.SilentProgress{}); version != expected {
 			t.Errorf("from version 2 to %d: got version %d, expected %d", nextVersion, version, expected)
 		}

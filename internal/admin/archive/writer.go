@@ -54,6 +54,8 @@ type Writer struct {
 	lostGapStarts sync.Map
 	// firstFull is the cursor that checkEarlierStates has last found.
 	firstFull string
+	// damagedFulls has the errors of verifyFull that are errDamagedFull, by name. Only writeFullBackups uses it.
+	damagedFulls map[string]error
 	// fullRequests asks for a full backup, unless the archive can restore. publishRequests asks for publishPosition.
 	fullRequests, publishRequests chan struct{}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"net/url"
 	"os"
 	"path"
@@ -12,7 +13,12 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
+
+	"github.com/dalmoor-freight/qgraph/internal/admin/pipeline"
 )
+
+// deleteConcurrency allows for a bucket that locks weeks of files, each of which takes a request.
+const deleteConcurrency = 16
 
 type s3Store struct {
 	client         *minio.Core
@@ -23,12 +29,18 @@ type s3Store struct {
 
 func openS3(location *url.URL) (Store, error) {
 	query := location.Query()
-	endpointText := cmp.Or(query.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com")
+	endpointText := cmp.Or(query.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"))
 	region := cmp.Or(query.Get("region"), os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"))
 	for name := range query {
 		if name != "endpoint" && name != "region" {
 			return nil, fmt.Errorf("the URL has the parameter %q, expected endpoint or region", name)
 		}
+	}
+	if endpointText == "" {
+		if err := checkNoProfileEndpoint(); err != nil {
+			return nil, err
+		}
+		endpointText = amazonEndpoint
 	}
 	endpoint, err := url.Parse(endpointText)
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
@@ -93,7 +105,7 @@ func (s s3Store) deleteVersion(ctx context.Context, key, versionID string) error
 	})
 }
 
-// DeleteVersions removes a file's delete markers last, because that would uncover a remaining version.
+// DeleteVersions keeps the delete markers of a file with a remaining version, which their removal would uncover.
 func (s s3Store) DeleteVersions(ctx context.Context, directory string, isSelected func(name string) bool) error {
 	var versioning minio.BucketVersioningConfiguration
 	err := s.repeatWithStallTimeout(ctx, func(ctx context.Context, _ func()) (err error) {
@@ -105,27 +117,49 @@ func (s s3Store) DeleteVersions(ctx context.Context, directory string, isSelecte
 	} else if err != nil {
 		return fmt.Errorf("get the versioning state of the bucket: %w", err)
 	}
-	type version struct{ key, id string }
-	var contents, deleteMarkers []version
+	var contents, deleteMarkers []fileVersion
 	options := minio.ListObjectsOptions{Prefix: s.getKey(directory) + "/", Recursive: true, WithVersions: true}
 	err = s.listObjects(ctx, options, func(object minio.ObjectInfo) {
 		switch {
 		case !isSelected(strings.TrimPrefix(object.Key, options.Prefix)):
 		case object.IsDeleteMarker:
-			deleteMarkers = append(deleteMarkers, version{object.Key, object.VersionID})
+			deleteMarkers = append(deleteMarkers, fileVersion{object.Key, object.VersionID})
 		default:
-			contents = append(contents, version{object.Key, object.VersionID})
+			contents = append(contents, fileVersion{object.Key, object.VersionID})
 		}
 	})
 	if err != nil {
 		return fmt.Errorf("list the versions in the bucket: %w", err)
 	}
-	for _, v := range slices.Concat(contents, deleteMarkers) {
-		if err := s.deleteVersion(ctx, v.key, v.id); err != nil {
-			return fmt.Errorf("delete version %s of %s: %w", v.id, v.key, err)
-		}
+	refusals := map[string]error{}
+	if err := s.deleteEachVersion(ctx, contents, refusals); err != nil {
+		return err
 	}
-	return nil
+	deleteMarkers = slices.DeleteFunc(deleteMarkers, func(marker fileVersion) bool { return refusals[marker.key] != nil })
+	if err := s.deleteEachVersion(ctx, deleteMarkers, refusals); err != nil || len(refusals) == 0 {
+		return err
+	}
+	firstKey := slices.Min(slices.Collect(maps.Keys(refusals)))
+	return fmt.Errorf("the bucket refuses to delete versions of %d files, such as %s: %w", len(refusals), firstKey, refusals[firstKey])
+}
+
+type fileVersion struct{ key, id string }
+
+// deleteEachVersion adds to refusals, by key, and goes on: a lock or a legal hold applies to one version.
+func (s s3Store) deleteEachVersion(ctx context.Context, versions []fileVersion, refusals map[string]error) error {
+	return pipeline.Run(ctx, deleteConcurrency, len(versions), func(ctx context.Context, index int) (pipeline.Finish, error) {
+		version := versions[index]
+		err := s.deleteVersion(ctx, version.key, version.id)
+		if err != nil && isTransient(err) {
+			return nil, fmt.Errorf("delete version %s of %s: %w", version.id, version.key, err)
+		}
+		return func() error {
+			if err != nil {
+				refusals[version.key] = err
+			}
+			return nil
+		}, nil
+	})
 }
 
 // DeleteUnfinished aborts multipart uploads.

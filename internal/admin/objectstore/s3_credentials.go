@@ -1,6 +1,7 @@
 package objectstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/url"
@@ -26,7 +27,11 @@ func newCredentials(endpoint *url.URL) *credentials.Credentials {
 	// Without these variables the provider asks the instance metadata service, whose credentials only Amazon accepts.
 	hasRole := os.Getenv("AWS_WEB_IDENTITY_TOKEN_FILE")+os.Getenv("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI")+os.Getenv("AWS_CONTAINER_CREDENTIALS_FULL_URI") != ""
 	if hasRole || s3utils.IsAmazonEndpoint(*endpoint) {
-		providers = append(providers, &credentials.IAM{})
+		role := new(credentials.IAM)
+		if os.Getenv("AWS_WEB_IDENTITY_TOKEN_FILE") != "" { // otherwise Endpoint would be that of a metadata service
+			role.Endpoint = cmp.Or(os.Getenv("AWS_ENDPOINT_URL_STS"), os.Getenv("AWS_ENDPOINT_URL"))
+		}
+		providers = append(providers, role)
 	}
 	return credentials.New(&credentialChain{providers[0], providers})
 }

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptrace"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -51,11 +52,20 @@ func isTransient(err error) bool {
 	}
 }
 
+// isRegionCorrection reports whether the client library may have learned the bucket's region from err, for its next request.
+func isRegionCorrection(err error) bool {
+	response, _ := errors.AsType[minio.ErrorResponse](err)
+	return response.Region != "" && slices.Contains([]string{minio.AuthorizationHeaderMalformed, minio.InvalidRegion, minio.AccessDenied}, response.Code)
+}
+
 // repeatRequest calls send until it succeeds or fails permanently, with exponential backoff.
 func (p *retryPolicy) repeatRequest(ctx context.Context, send func() error) error {
 	var firstFailureAt time.Time
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		err := send()
+		if isRegionCorrection(err) {
+			err = send()
+		}
 		if err == nil || errors.As(err, new(minio.ErrorResponse)) {
 			p.hasResponse.Store(true)
 		}
@@ -86,15 +96,19 @@ func (p *retryPolicy) startStallTimer(cancel context.CancelCauseFunc) *time.Time
 	return time.AfterFunc(p.stallTimeout, func() { cancel(fmt.Errorf("S3 has not continued a response within %v", p.stallTimeout)) })
 }
 
-// repeatWithStallTimeout is repeatRequest. An attempt fails once stallTimeout has passed since its start or its last call of resetTimeout.
+// repeatWithStallTimeout is repeatRequest. An attempt fails once stallTimeout has passed since its start, its last response or its last
+// call of resetTimeout.
 func (p *retryPolicy) repeatWithStallTimeout(ctx context.Context, send func(ctx context.Context, resetTimeout func()) error) error {
-	// A response that stalls or ends early is an answer too.
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotFirstResponseByte: func() { p.hasResponse.Store(true) }})
 	return p.repeatRequest(ctx, func() error {
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
 		timer := p.startStallTimer(cancel)
 		defer timer.Stop()
+		// A response that stalls or ends early is an answer too, and so is a page of a listing without keys.
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotFirstResponseByte: func() {
+			p.hasResponse.Store(true)
+			timer.Reset(p.stallTimeout)
+		}})
 		err := send(ctx, func() { timer.Reset(p.stallTimeout) })
 		return cmp.Or(context.Cause(ctx), err) // a canceled listing may end without an error
 	})

@@ -127,3 +127,65 @@ func TestNoRequestIsSentWithoutCredentials(t *testing.T) {
 		t.Errorf("got %v, expected %v", err, errNoCredentials)
 	}
 }
+
+func TestLockedVersionKeepsOnlyItsOwnFile(t *testing.T) {
+	bucket, store := startMockBucket(t, mockHost)
+	bucket.isVersioned = true
+	for _, name := range []string{"changes/a", "changes/locked", "changes/z"} {
+		requireNoError(t, store.Put(t.Context(), name, strings.NewReader("value")))
+		requireNoError(t, store.Delete(t.Context(), name))
+	}
+	lockedID := bucket.versions["fleet/changes/locked"][0].id
+	bucket.intercept = func(response http.ResponseWriter, request *http.Request) http.ResponseWriter {
+		if request.URL.Query().Get("versionId") == lockedID {
+			http.Error(response, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
+			return nil
+		}
+		return response
+	}
+	if err := store.DeleteVersions(t.Context(), "changes", func(string) bool { return true }); err == nil || !strings.Contains(err.Error(), "changes/locked") {
+		t.Errorf("got the error %v, expected one that names the locked file", err)
+	}
+	for key, expected := range map[string]int{"fleet/changes/a": 0, "fleet/changes/locked": 2, "fleet/changes/z": 0} {
+		if actual := len(bucket.versions[key]); actual != expected {
+			t.Errorf("%s has %d versions, expected %d", key, actual, expected)
+		}
+	}
+}
+
+func TestRegionIsLearnedFromARefusal(t *testing.T) {
+	bucket, _ := startMockBucket(t, mockHost)
+	bucket.intercept = func(response http.ResponseWriter, request *http.Request) http.ResponseWriter {
+		switch {
+		case request.URL.Query().Has("location"):
+			http.Error(response, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
+		case !strings.Contains(request.Header.Get("Authorization"), "/eu-west-1/"):
+			http.Error(response, "<Error><Code>AuthorizationHeaderMalformed</Code><Region>eu-west-1</Region></Error>", http.StatusBadRequest)
+		default:
+			return response
+		}
+		return nil
+	}
+	server := httptest.NewServer(bucket)
+	defer server.Close()
+	store, err := Open("s3://backups/fleet?endpoint=" + server.URL)
+	requireNoError(t, err)
+	_, err = store.List(t.Context(), "full", "")
+	requireNoError(t, err)
+}
+
+func TestEmptyPagesOfAListingAreNoStall(t *testing.T) {
+	bucket, store := startMockBucket(t, mockHost)
+	store.stallTimeout, store.retryTimeout = 2*time.Second, 0
+	var pageCount atomic.Int32
+	bucket.intercept = func(response http.ResponseWriter, _ *http.Request) http.ResponseWriter {
+		if pageCount.Add(1) > 120 {
+			return response
+		}
+		time.Sleep(store.stallTimeout / 100)
+		_, _ = fmt.Fprint(response, "<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>next</NextContinuationToken></ListBucketResult>")
+		return nil
+	}
+	_, err := store.List(t.Context(), "changes", "")
+	requireNoError(t, err)
+}

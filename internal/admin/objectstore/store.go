@@ -19,6 +19,7 @@ type Store interface {
 	List(ctx context.Context, directory, startAfter string) ([]string, error)
 	Delete(ctx context.Context, name string) error
 	// DeleteVersions deletes the copies that a versioned bucket keeps of the selected files in directory, which Delete only hides.
+	// If the bucket refuses some, it deletes the others, and then fails.
 	DeleteVersions(ctx context.Context, directory string, isSelected func(name string) bool) error
 	// DeleteUnfinished deletes what interrupted calls of Put have left in directory before the given time, if the
 	// file's name contains substring.
