@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/dalmoor-freight/qgraph"
 	dispatchboard "github.com/dalmoor-freight/qgraph/examples/dispatch-board"
 	boardfleet "github.com/dalmoor-freight/qgraph/examples/dispatch-board/fleet"
 	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
@@ -57,6 +59,9 @@ With --tls, the board signs in by token, and the servers confine each dispatcher
 			return err
 		}
 		report, err := options.Local.GetStatus(command.Context())
+		if err == nil {
+			err = setUpBoard(command.Context(), options.Local)
+		}
 		if err != nil {
 			return errors.Join(err, options.Local.Stop())
 		}
@@ -71,6 +76,14 @@ With --tls, the board signs in by token, and the servers confine each dispatcher
 		return errors.Join(executeWorkload(command, options, false), options.Local.Stop())
 	}
 	return command
+}
+
+func setUpBoard(ctx context.Context, local *devcluster.Cluster) error {
+	administrator, err := qgraph.Connect(ctx, qgraph.Config{Addresses: local.GetAddresses(), TLS: local.GetClientTLS()})
+	if err != nil {
+		return err
+	}
+	return errors.Join(dispatchboard.SetUp(ctx, administrator), administrator.Close())
 }
 
 // listenForBoard takes the port after the servers' ports, and makes the servers allow its origin.

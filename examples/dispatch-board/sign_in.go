@@ -15,16 +15,17 @@ import (
 const tokenLifetime = time.Hour
 
 // issueToken stands in for a company's identity provider, and asks for no password. It answers with the token of a
-// depot's dispatcher or, without a depot, of the head office. The token is empty for a cluster without TLS.
+// depot's dispatcher or, without a depot, of the head office. Neither has the admin right. The token is empty for a
+// cluster without TLS.
 func (h *handler) issueToken(writer http.ResponseWriter, request *http.Request) {
 	if h.cluster.GetClientTLS() == nil {
 		return
 	}
-	name, rights := "head-office", auth.Rights{Admin: true}
+	name, rights := "head-office", auth.Rights{Write: []string{boardPrefix}, Call: []string{fleet.MoveShipmentName}}
 	if depot := request.FormValue("depot"); depot != "" {
 		value, _ := json.Marshal(depot) // a string can be encoded
 		name, rights = fleet.DispatcherPrefix+depot, auth.Rights{
-			Ranges: []auth.Range{{Prefix: "board/", Where: map[string][]string{"depot": {string(value)}}}},
+			Ranges: []auth.Range{{Prefix: boardPrefix, Where: map[string][]string{"depot": {string(value)}}}},
 			Call:   []string{fleet.MoveShipmentName},
 		}
 	}

@@ -1,14 +1,14 @@
-// The data model, its indexes and its live queries. ../fleet/fleet.go moves loads.
+// The data model and its live queries. ../set_up.go creates their indexes, and ../fleet/fleet.go moves loads.
 //
 //   board/depot/N <-depot/truck-> board/truck/N <-truck/shipment-> board/shipment/N
 //
 // A shipment without a truck is unassigned. Each value names its depot, which is what a dispatcher's right selects by.
 
-import type { GraphObject, Index, Query, WatchOptions } from "@dalmoor-freight/qgraph";
+import type { GraphObject, Query, WatchOptions } from "@dalmoor-freight/qgraph";
 
-export const fleetKey = "board/fleet";
+/** The depots of the sample fleet. */
+export const depotNames = ["Glasgow", "Leeds", "Bristol"];
 export const depotPrefix = "board/depot/";
-export const shipmentPrefix = "board/shipment/";
 /** A counter of each depot and truck. */
 export const freeCapacityCounter = "free_kg";
 
@@ -42,37 +42,7 @@ export interface Move {
   isSimulated?: boolean;
 }
 
-/** The servers refuse a shipment that does not fit, whoever writes it. */
-export const shipmentSchema = {
-  type: "object",
-  required: ["reference", "depot", "weightKg", "dueAt"],
-  properties: {
-    reference: { type: "string", pattern: "^DF-[0-9]+$" },
-    depot: { type: "string" },
-    words: { type: "array", items: { type: "string" } },
-    weightKg: { type: "integer", minimum: 1 },
-    service: { enum: ["standard", "express", "chilled"] },
-    dueAt: { type: "string", format: "date-time" },
-  },
-};
-
-/** Returns an index of all shipments for the head office, and one that has each depot's on one shard. */
-function defineShipmentIndexes(name: string, fields: string[], where: string[] = []): Index[] {
-  return [
-    { name: `board-${name}`, prefix: shipmentPrefix, fields, where },
-    { name: `board-depot-${name}`, prefix: shipmentPrefix, fields: ["depot", ...fields], where, partitionBy: "depot" },
-  ];
-}
-
-export const indexes: Index[] = [
-  { name: "board-depots", prefix: depotPrefix, fields: ["depot"] },
-  { name: "board-reference", prefix: shipmentPrefix, fields: ["reference"], unique: true },
-  ...defineShipmentIndexes("unassigned", ["dueAt:time", "weightKg"], ["truck:ref = null"]),
-  ...defineShipmentIndexes("words", ["words[]:nocase"]),
-  ...defineShipmentIndexes("truck", ["truck:ref"]),
-];
-
-/** Selects a range of one of those pairs of indexes. Here and below, depot is "" for all depots. */
+/** Selects a range of an index of all shipments, or of its counterpart by depot. Here and below, depot is "" for all depots. */
 function selectShipments(name: string, depot: string, ...equal: string[]): Query {
   return depot ? { index: `board-depot-${name}`, equal: [depot, ...equal] } : { index: `board-${name}`, equal };
 }

@@ -3,7 +3,7 @@ import { Board } from "./board.js";
 import { animateMovedCards, focusAdjacentTarget, FocusKeeper } from "./cards.js";
 import { MoveNotice, OutageBanner } from "./notices.js";
 import { Sidebar } from "./sidebar.js";
-import { SignIn } from "./sign_in.js";
+import { signedInDepot, SignIn } from "./sign_in.js";
 import { isSimulating, setSimulating } from "./simulator.js";
 import { Store } from "./store.js";
 
@@ -25,7 +25,7 @@ function Page({ store }: { store: Store }) {
           <input type="checkbox" checked={isSimulating()} onChange={(event) => setSimulating(event.currentTarget.checked)} />
           Simulate a dispatcher
         </label>
-        <a href="?simulate=off" target="_blank">
+        <a href={`?${new URLSearchParams({ depot: signedInDepot, simulate: "off" })}`} target="_blank">
           Second window
         </a>
       </nav>

@@ -1,11 +1,11 @@
-import { depotNames } from "./seed.js";
+import { depotNames } from "./fleet.js";
 
 /** The depot of this window's dispatcher, or "" for the head office. It is in the page's URL, so a reload keeps it. */
 export const signedInDepot = new URLSearchParams(location.search).get("depot") ?? "";
 
-/** Returns the token of depot's dispatcher. It is "" if the demo runs without --tls, and so without rights. */
-export async function fetchToken(depot: string): Promise<string> {
-  const response = await fetch("demo/token", { method: "POST", body: new URLSearchParams({ depot }) });
+/** Returns this window's token. It is "" if the demo runs without --tls, and so without rights. */
+export async function fetchToken(): Promise<string> {
+  const response = await fetch("demo/token", { method: "POST", body: new URLSearchParams({ depot: signedInDepot }) });
   if (!response.ok) throw new Error(await response.text());
   return response.text();
 }

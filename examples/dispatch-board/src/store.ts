@@ -3,7 +3,6 @@ import { DemoCluster, getSessionUrl, type Server } from "./cluster.js";
 import { buildBacklogQuery, buildDueQuery, buildFleetQuery, buildSearchQuery, duePageSize, getTruckKey, searchPageSize } from "./fleet.js";
 import { callMove, MoveLog } from "./moves.js";
 import { PagedView } from "./paged_view.js";
-import { setUpBoard } from "./seed.js";
 import { fetchToken, signedInDepot } from "./sign_in.js";
 import { chooseSimulatedMove, isSimulating, simulationIntervalMs } from "./simulator.js";
 import { LiveView } from "./view.js";
@@ -55,7 +54,7 @@ export class Store {
     return this.fleet.isCurrent && this.due.isCurrent;
   }
 
-  /** Connects, creates what is missing, and starts the live queries. */
+  /** Connects, and starts the live queries. */
   async start(): Promise<void> {
     await this.cluster.loaded;
     const urls = this.cluster.servers.map(getSessionUrl);
@@ -64,11 +63,7 @@ export class Store {
       this.#sessionServerUrl = url;
       this.onChange();
     };
-    const connect = (depot: string, options = {}) =>
-      retryDuringOutage(() => Client.connect({ urls, discoverServers: false, token: () => fetchToken(depot), ...options }));
-    const administrator = await connect(""); // a real deployment would do this once, not in each page
-    await retryDuringOutage(() => setUpBoard(administrator)).finally(() => administrator.close());
-    const client = await connect(signedInDepot, { onConnectionChange });
+    const client = await retryDuringOutage(() => Client.connect({ urls, discoverServers: false, token: fetchToken, onConnectionChange }));
     this.#client = client;
     this.fleet.run(client, buildFleetQuery(signedInDepot)).catch(this.fail);
     this.backlog.run(client, buildBacklogQuery(signedInDepot)).catch(this.fail);

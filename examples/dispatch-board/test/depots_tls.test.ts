@@ -40,12 +40,25 @@ test("a dispatcher sees, finds and moves the loads of one depot, also after a fa
   await leeds.waitForSelector(".server.down", { state: "detached" });
 });
 
+test("a depot's page and its second window fetch only that depot's token", async () => {
+  const page = await openBoard(undefined, "Leeds");
+  const tokenRequests: (string | null)[] = [];
+  page.context().on("request", (request) => request.url().endsWith("demo/token") && tokenRequests.push(request.postData()));
+  await page.reload();
+  await page.waitForSelector("main.live");
+  const [secondWindow] = await Promise.all([page.waitForEvent("popup"), page.click("text=Second window")]);
+  await secondWindow.waitForSelector("main.live", { timeout: 60_000 });
+  assert.deepEqual(await secondWindow.locator(".depot h2").allInnerTexts(), ["Leeds"]);
+  assert.deepEqual([...new Set(tokenRequests)], ["depot=Leeds"]);
+});
+
 test("the servers refuse what the page does not offer", async (context) => {
   await openBoard();
   await assert.rejects(connectAs(undefined), (error) => hasCode(error, "permission_denied"));
   const [leeds, office] = await Promise.all([connectAs("Leeds"), connectAs("")]);
   context.after(() => Promise.all([leeds.close(), office.close()]));
   const isDenied = (error: unknown) => hasCode(error, "permission_denied");
+  await assert.rejects(office.dropIndex("board-reference"), isDenied);
   await assert.rejects(leeds.view((tx) => tx.get("board/shipment/1")), isDenied);
   await assert.rejects(leeds.view((tx) => tx.count({ index: "board-depot-unassigned", equal: ["Glasgow"] })), isDenied);
   await assert.rejects(leeds.update((tx) => tx.delete("board/shipment/14")), isDenied);
