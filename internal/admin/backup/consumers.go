@@ -42,7 +42,7 @@ func (r *restorer) restoreConsumers(ctx context.Context) error {
 		if err := wire.Decode(objects[0].Value, table); err != nil {
 			return err
 		}
-		table.AddDeletedNames(r.metadata.consumerTable)
+		table.InheritVersions(r.metadata.consumerTable)
 		for _, consumer := range r.metadata.consumers {
 			table.Consumers = slices.DeleteFunc(table.Consumers, func(c *wire.Consumer) bool { return c.Name == consumer.Name })
 			table.Consumers = append(table.Consumers, NewExpiredConsumer(consumer))

@@ -176,6 +176,9 @@ func (r *replicator) appendWindows(ctx context.Context, applier *changeset.Appli
 
 // appendWindow also writes the objects if next changes the indexes or the metadata, or fills the backlog.
 func (r *replicator) appendWindow(ctx context.Context, applier *changeset.Applier, next *window) error {
+	if err := r.store.raiseCommitClock(ctx, next.cursor); err != nil {
+		return err
+	}
 	if next.registryContent != nil {
 		if err := r.dropUnreadyIndexes(ctx, next.registryContent); err != nil {
 			return err

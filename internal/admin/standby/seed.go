@@ -47,6 +47,9 @@ func (r *replicator) copyObjects(ctx context.Context, applier *changeset.Applier
 	}
 	err = backup.WithCapture(ctx, r.primary.Session, func(captured *backup.Capture) error {
 		cursor = captured.FormatCursor()
+		if err := r.store.raiseCommitClock(ctx, cursor); err != nil {
+			return err
+		}
 		r.progress.update(func(p *wire.StandbyProgress) {
 			p.CurrentAtMs, p.SeededObjectCount, p.Error = captured.StartedAt.UnixMilli(), 0, ""
 		})

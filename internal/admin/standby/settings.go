@@ -142,7 +142,13 @@ func adoptConsumers(tx *txn.Tx, completeNames []string, cursor string) (expired 
 			expired = append(expired, consumer)
 		}
 	}
-	return expired, replaceConsumers(tx, adopted)
+	own, err := readConsumerTable(tx, keyspace.ConsumerTableKey)
+	if err != nil {
+		return nil, err
+	}
+	own.Consumers = adopted
+	own.InheritVersions(table)
+	return expired, tx.Put(keyspace.ConsumerTableKey, wire.Encode(own))
 }
 
 // expireOwnConsumers returns the consumers that it has expired. Those of backups and standbys read only this cluster, and continue.

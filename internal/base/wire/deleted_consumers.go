@@ -19,12 +19,12 @@ func (t *ConsumerTable) RecordDeletion(nameHash uint64) {
 // GetVersion is never 0, which a request uses for "unknown".
 func (t *ConsumerTable) GetVersion() uint64 { return t.ChangeCount + 1 }
 
-// AddDeletedNames takes over the deletions of source, the table of another cluster, which may be nil.
-func (t *ConsumerTable) AddDeletedNames(source *ConsumerTable) {
+// InheritVersions takes over the deleted names of source, the table of another cluster, and outdates all its versions.
+// source may be nil.
+func (t *ConsumerTable) InheritVersions(source *ConsumerTable) {
+	t.ChangeCount = max(t.ChangeCount, source.GetChangeCount()) + 1
+	t.UnlistedVersion, t.HasUnlistedDeletion = t.GetVersion(), t.HasUnlistedDeletion || source.GetHasUnlistedDeletion()
 	for _, deleted := range source.GetDeletedNames() {
 		t.RecordDeletion(deleted.NameHash)
-	}
-	if source.GetHasUnlistedDeletion() {
-		t.UnlistedVersion, t.HasUnlistedDeletion = t.GetVersion(), true
 	}
 }
