@@ -77,12 +77,20 @@ export class LockTable {
   readonly waitingMembers = new Map<bigint, Member>();
   /** Smoothed, to the servers that grant locks. */
   roundTripMs: number | undefined;
+  #sampledAtMs = 0;
   redirectsResumeAtMs = 0;
 
-  /** Follows a longer sample quickly and a shorter one slowly, so that few leases expire if delays vary. */
+  /** Follows a longer sample quickly and a shorter one slowly, so that few leases expire if delays vary. One pause changes it little. */
   recordRoundTrip(sampleMs: number): void {
     this.roundTripMs ??= sampleMs;
-    this.roundTripMs += (sampleMs - this.roundTripMs) / (sampleMs > this.roundTripMs ? 2 : 16);
+    const limitedMs = Math.min(sampleMs, 4 * Math.max(this.roundTripMs, 0.001));
+    this.roundTripMs += (limitedMs - this.roundTripMs) / (limitedMs > this.roundTripMs ? 2 : 16);
+    this.#sampledAtMs = performance.now();
+  }
+
+  /** Follows a refused lock request. Only a grant gives a sample, and a long estimate gets fewer grants. */
+  expireRoundTrip(): void {
+    if (performance.now() - this.#sampledAtMs > 1000) this.roundTripMs = undefined;
   }
 }
 
@@ -237,7 +245,10 @@ export class Locker {
 
   async #handleDenial(failure: wire.Failure | undefined): Promise<false> {
     if (failure?.code !== wire.Code.OVERLOADED) return false;
-    if (!failure.isQueueFull) throw convertFailure(failure);
+    if (!failure.isQueueFull) {
+      this.table.expireRoundTrip();
+      throw convertFailure(failure);
+    }
     await this.state.requester.deadline.sleep(drawDelayMs(fullQueueBackoff, 0));
     throw conflictSignal;
   }

@@ -274,16 +274,27 @@ func (t *Tx) handleLockFailure(failure *wire.Failure, err error) error {
 	case failure.IsQueueFull:
 		return cmp.Or(t.engine.backOff(t.ctx, fullQueueBackoff, 0), errConflict)
 	}
+	t.engine.expireRoundTrip()
 	return ConvertFailure(failure)
 }
 
 // recordRoundTrip follows a longer sample quickly and a shorter one slowly. The estimate is thus near the 90th
-// percentile, and few leases expire on a machine whose delays vary.
+// percentile, and few leases expire on a machine whose delays vary. One pause of the process changes it little.
 func (e *Engine) recordRoundTrip(sample time.Duration) {
-	const riseSmoothing, fallSmoothing = 2, 16
+	const riseSmoothing, fallSmoothing, maxRiseFactor = 2, 16, 4
 	sample = max(sample, time.Microsecond)
 	previous := cmp.Or(time.Duration(e.roundTrip.Load()), sample)
+	sample = min(sample, maxRiseFactor*previous)
 	e.roundTrip.Store(int64(previous + max((sample-previous)/riseSmoothing, (sample-previous)/fallSmoothing)))
+	e.roundTripSampledAt.Store(int64(e.runtime.GetMonotonicTime()))
+}
+
+// expireRoundTrip follows a refused lock request. Only a grant gives a sample, and a long estimate gets fewer grants.
+func (e *Engine) expireRoundTrip() {
+	const maxSampleAge = time.Second
+	if e.runtime.GetMonotonicTime()-time.Duration(e.roundTripSampledAt.Load()) > maxSampleAge {
+		e.roundTrip.Store(0)
+	}
 }
 
 // recordCallGap precedes a request, which renews the run's lease, and follows the function.

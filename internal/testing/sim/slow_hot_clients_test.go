@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -32,5 +33,48 @@ func TestSlowClientsDoNotMakeTheOthersMiss(t *testing.T) {
 	}
 	if commitCount, errorCount := len(slow.latencies), len(slow.errorLatencies); commitCount < errorCount {
 		t.Errorf("the slow clients have %d commits and %d errors, expected more commits than errors", commitCount, errorCount)
+	}
+}
+
+// A delay makes the client overestimate its round trip, and only a grant gives it another sample.
+func TestDelayedClientGetsItsTurnsBack(t *testing.T) {
+	t.Parallel()
+	const delay = 200 * time.Millisecond
+	for name, test := range map[string]struct{ delayedTime, recoveryTime time.Duration }{
+		"one pause": {0, delay + 50*time.Millisecond}, "slow link": {2 * time.Second, 1500 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startDepotClusterWith(t, 2*time.Millisecond, 5, 13)
+			delayed, recoveredAt := c.loadClients[0], time.Second+test.delayedTime+test.recoveryTime
+			startUpdates := func(name string, clients []*client, duration time.Duration) *stream {
+				updates := c.startClientStream(name, clients, float64(100*len(clients)), duration, func() func(*txn.Tx) error {
+					return func(tx *txn.Tx) error {
+						_, err := tx.GetMany("busy")
+						return errors.Join(err, tx.Put("busy", nil))
+					}
+				})
+				updates.options.MaxQueueDelay = 50 * time.Millisecond
+				return updates
+			}
+			editResponseLinks := func(edit func(*link)) {
+				for _, v := range c.servers {
+					for _, opened := range v.findProcess(uint32(delayed.number)).connections {
+						if opened != nil && opened.client == delayed {
+							edit(&opened.responseLink)
+						}
+					}
+				}
+			}
+			startUpdates("others", c.loadClients[1:], recoveredAt+2*time.Second)
+			startUpdates("before", []*client{delayed}, recoveredAt)
+			c.advance(time.Second)
+			editResponseLinks(func(l *link) { l.lastArrival, l.distance = c.now+delay, delay })
+			c.advance(test.delayedTime)
+			editResponseLinks(func(l *link) { l.distance = 0 })
+			c.advance(test.recoveryTime)
+			after := startUpdates("after", []*client{delayed}, 2*time.Second)
+			c.advance(2*time.Second + hotTimeout)
+			c.expectCommits(after, 100*time.Millisecond)
+		})
 	}
 }

@@ -1,0 +1,28 @@
+# Indexes that an earlier release built wrongly
+
+**Found by** model-run tests and a review of the admitted limits. An index of b69ded6 stayed wrong after the upgrade, with only a warning: a unique one could lack a duplicate, times in other forms than RFC 3339 were null,
+and an expiry with `hold = null` deleted objects whose `hold` was an array. Separately, `:nocase` of 65449ab kept the two cases of Cherokee apart, so a query missed objects and a unique index admitted both.
+
+**Cause.** A definition keeps its encoding, and nothing replaced it. For Cherokee, `cases.Fold` swaps the two cases, where Unicode folds to upper case.
+
+| option | verdict |
+|---|---|
+| Refuse queries from the first upgraded server on | The old servers answer anyway, and no replacement is possible before the version rises. Every unique index would be down for the whole upgrade. |
+| Change the encoding in place, and rewrite the entries that differ | Writers must remove two encodings meanwhile, and a unique entry's new key may belong to another object. It needs a new state in the catalog. Not built. |
+| Replace only if a scan finds a value that differs | A later write can bring one, so the encoding must change anyway. |
+| Replace automatically at cluster version 4, and suspend what may answer wrongly | Chosen. [Earlier](unique-index-over-duplicates.md) it was rejected for its cost, which was the wrong trade. |
+
+**Fix** (`internal/base/index/migration.go`).
+
+- A defective condition stops the expiry as soon as an upgraded server sweeps.
+- At version 4 an index that may answer wrongly is suspended. It is `DROPPING` in the catalog, for which every leader already refuses scans, while writers maintain and enforce it. A restored one is never readable.
+- Unless its text is ambiguous, it gets a replacement. Queries wait for that as for a failover. If the replacement fails, or the text is ambiguous, they get `ErrInvalid`.
+- The replacement's expiry starts paused, because it covers objects that the old one never deleted.
+- A `:nocase` index is not suspended. It refuses only values and bounds with Cherokee letters, and its live queries continue on the replacement. A range between other scripts can still order such an object wrongly until then.
+- Only indexes with `:nocase` get encoding 2, so a standby of version 3 can hold all others.
+
+Live queries used to look their index up by name, and found the dropping one. They now use its ID.
+
+**Cost.** Encoding 2, and one build of each such index after the upgrade, during which its entries exist twice. Queries of a suspended index fail if that build takes more than a few seconds. Replacing it under 65449ab avoids that.
+
+**Tests.** `migration_test.go` and `TestCasesOfEveryCharacterFoldAlike` in `internal/base/index`; `TestRollingUpgradeMigratesIndexes` with the binaries of both releases.
