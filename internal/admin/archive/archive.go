@@ -41,7 +41,7 @@ const (
 )
 
 // anyFormatPattern matches the names that any release gives its files.
-var anyFormatPattern = regexp.MustCompile(`^[0-9a-v]{55}_.*_v[0-9]+(\.age)?$`)
+var anyFormatPattern = regexp.MustCompile(`^w?[0-9a-v]{55}_.*_v[0-9]+(\.age)?$`)
 
 // Archive is the continuous backup of one cluster.
 type Archive struct {

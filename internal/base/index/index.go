@@ -39,6 +39,8 @@ type Index struct {
 	Definition *wire.IndexDefinition
 	// AwaitsReplacement is set if the index is suspended, and queries should be repeated.
 	AwaitsReplacement bool
+	// OrderHash is the same for indexes that differ only in their IDs, partition counts, expiry, or the folding of Cherokee. It exceeds every ID.
+	OrderHash uint64
 
 	fields     []field
 	conditions []condition
@@ -52,7 +54,7 @@ func Compile(source *wire.CatalogIndex) (*Index, error) {
 	if err := checkLimits(definition); err != nil {
 		return nil, err
 	}
-	x := &Index{ID: source.Id, State: source.State, Definition: definition, AwaitsReplacement: source.AwaitsReplacement}
+	x := &Index{ID: source.Id, State: source.State, Definition: definition, AwaitsReplacement: source.AwaitsReplacement, OrderHash: hashOrder(definition)}
 	repeatedCount := 0
 	for _, text := range definition.Fields {
 		parsed, err := parseField(text, definition.EncodingVersion)

@@ -3,6 +3,7 @@ package index
 import (
 	"cmp"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -49,4 +50,14 @@ func (r Registry) AddDroppedNames(dropped *wire.DroppedIndexNames) {
 			r.recordNameChange(nameHash, true)
 		}
 	}
+}
+
+// hashOrder returns Index.OrderHash. It is part of stored page cursors, so it must not change.
+func hashOrder(d *wire.IndexDefinition) uint64 {
+	const hashBits = 48
+	ordering := &wire.IndexDefinition{
+		Name: d.Name, Prefix: d.Prefix, Fields: d.Fields, Conditions: d.Conditions, IsUnique: d.IsUnique, PartitionBy: d.PartitionBy,
+		EncodingVersion: min(d.EncodingVersion, strictEncoding),
+	}
+	return 1<<hashBits | keyspace.HashKey(string(wire.Encode(ordering)))>>(64-hashBits)
 }

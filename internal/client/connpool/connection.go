@@ -65,6 +65,9 @@ func (p *Pool) dialLocked(address string, target dialTarget) *Connection {
 // GetAddress returns the address that is dialed.
 func (c *Connection) GetAddress() string { return c.address }
 
+// GetClusterID is valid once the connection has been opened.
+func (c *Connection) GetClusterID() uint64 { return c.sessionServer.ClusterID }
+
 // GetStream returns the result of Environment.Dial.
 func (c *Connection) GetStream() Stream { return c.stream }
 

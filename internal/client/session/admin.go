@@ -22,12 +22,19 @@ const moduleTimeout = 90 * time.Second
 // CallAdmin sends request to the session server once. It uses a separate connection, because a server answers no ping
 // on a connection while it handles such a request. After txn.ErrUnavailable, the request may have had its effect.
 func (s *Session) CallAdmin(ctx context.Context, request *wire.AdminRequest) (*wire.AdminResponse, error) {
+	return s.callAdmin(ctx, request, 0)
+}
+
+// callAdmin sends request only to the cluster with clusterID, unless that is 0.
+func (s *Session) callAdmin(ctx context.Context, request *wire.AdminRequest, clusterID uint64) (*wire.AdminResponse, error) {
 	sessionServer, err := s.GetSessionServerConnection(ctx)
 	if err == nil && sessionServer.NeedsUpgrade() && s.ChangeSessionServer(ctx, s.GetMonotonicTime()) {
 		sessionServer, err = s.GetSessionServerConnection(ctx)
 	}
 	if err != nil {
 		return nil, err
+	} else if clusterID != 0 && sessionServer.GetClusterID() != clusterID {
+		return nil, txn.NewClusterChangedError(clusterID, sessionServer.GetClusterID())
 	}
 	callCtx, cancel := context.WithTimeout(ctx, adminTimeout)
 	defer cancel()

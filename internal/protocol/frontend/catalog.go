@@ -117,7 +117,7 @@ func (cc *catalogCache) compileQuery(s *session, source *wire.Query, done func(*
 }
 
 func (cc *catalogCache) compileWithCatalog(s *session, source *wire.Query) (*query.Plan, *wire.Failure) {
-	plan, failure := query.Compile(source, cc.current, uint32(len(cc.process.Layout.Shards)), s.canRead)
+	plan, failure := query.Compile(source, cc.current, cc.process.Layout, s.canRead)
 	if s.ranges != nil && failure.GetCode() == wire.Code_CODE_PERMISSION_DENIED {
 		return cc.compileRangeQuery(s, source, failure)
 	}

@@ -47,7 +47,7 @@ func (cc *catalogCache) compileRangeQuery(s *session, source *wire.Query, denial
 	if x == nil || !s.ranges.CoversKey(x.Definition.Prefix) {
 		return nil, denial
 	}
-	plan, failure := query.Compile(source, cc.current, uint32(len(cc.process.Layout.Shards)), nil)
+	plan, failure := query.Compile(source, cc.current, cc.process.Layout, nil)
 	if failure == nil && !s.ranges.AllowsEntries(x, keyspace.FindCommonPrefix(plan.Start, plan.End)) {
 		return nil, newRangeDenial(x)
 	}

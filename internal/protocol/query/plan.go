@@ -44,7 +44,8 @@ type Plan struct {
 
 	IsReverse, CountsOnly, OmitsObjects bool
 
-	shardCount uint32
+	shardCount     uint32
+	clusterVersion wire.ClusterVersion
 	// cursorEntry is the last entry of the previous page, if duplicates of it may follow. Its sort key then stays in the range.
 	cursorEntry *entry
 }
@@ -67,9 +68,9 @@ func selectIndex(query *wire.Query, catalog *index.Catalog, isEligible func(*ind
 }
 
 // Compile plans a query that has passed wire.CheckRequest. canRead, unless it is nil, has the client's read rights.
-func Compile(query *wire.Query, catalog *index.Catalog, shardCount uint32, canRead func(string) bool) (*Plan, *wire.Failure) {
+func Compile(query *wire.Query, catalog *index.Catalog, layout *wire.Layout, canRead func(string) bool) (*Plan, *wire.Failure) {
 	p := &Plan{
-		Index: FindIndex(query, catalog), Limit: keyspace.MaxKeysPerRead, shardCount: shardCount,
+		Index: FindIndex(query, catalog), Limit: keyspace.MaxKeysPerRead, shardCount: uint32(len(layout.Shards)), clusterVersion: layout.ClusterVersion,
 		IsReverse: query.IsReverse, CountsOnly: query.CountsOnly, OmitsObjects: query.OmitsObjects || query.CountsOnly,
 	}
 	if query.CountsOnly {
@@ -200,10 +201,13 @@ func (p *Plan) containsSortKey(sortKey string) bool { return isInRange(sortKey, 
 
 func isInRange(key, start, end string) bool { return start <= key && (end == "" || key < end) }
 
-// getCursorHeader ties a cursor to its index and direction.
-func (p *Plan) getCursorHeader() string {
+// getCursorHeader ties a cursor to its index and direction. From wire.Version4 on it does not depend on the index's ID, which
+// differs in a standby and after a rebuild.
+func (p *Plan) getCursorHeader(clusterVersion wire.ClusterVersion) string {
 	var header uint64
-	if p.Index != nil {
+	if p.Index != nil && clusterVersion >= wire.Version4 {
+		header = 2 * p.Index.OrderHash
+	} else if p.Index != nil {
 		header = 2 * (p.Index.ID + 1)
 	}
 	if p.IsReverse {
@@ -214,7 +218,7 @@ func (p *Plan) getCursorHeader() string {
 
 // encodeCursor includes the object key if a transaction's writes may have duplicated the sort key of last.
 func (p *Plan) encodeCursor(last entry, hasWrites bool) string {
-	cursor := p.getCursorHeader() + last.sortKey
+	cursor := p.getCursorHeader(p.clusterVersion) + last.sortKey
 	if hasWrites && p.isUnique() {
 		cursor += cursorSeparator + last.objectKey
 	}
@@ -231,7 +235,10 @@ func (p *Plan) isOnEarlierPage(e entry) bool {
 
 func (p *Plan) applyCursor(cursor string) error {
 	decoded, err := base64.RawURLEncoding.DecodeString(cursor)
-	sortKey, hasHeader := strings.CutPrefix(string(decoded), p.getCursorHeader())
+	sortKey, hasHeader := strings.CutPrefix(string(decoded), p.getCursorHeader(wire.Version4))
+	if !hasHeader {
+		sortKey, hasHeader = strings.CutPrefix(sortKey, p.getCursorHeader(wire.Version3))
+	}
 	var objectKey string
 	if p.isUnique() {
 		sortKey, objectKey, _ = strings.Cut(sortKey, cursorSeparator)

@@ -29,6 +29,10 @@ func newStore(fields ...string) *store {
 	return &store{catalog: index.MustCompileCatalog(source), items: map[string][]byte{}}
 }
 
+func newLayout(clusterVersion wire.ClusterVersion) *wire.Layout {
+	return &wire.Layout{Shards: make([]*wire.ReplicaSet, shardCount), ClusterVersion: clusterVersion}
+}
+
 // putObject deletes key if value is empty. It returns the changed items.
 func (s *store) putObject(key, value string) (changes []*wire.Item) {
 	x := s.catalog.FindByName("x")
@@ -93,7 +97,7 @@ func (s *store) completeResult(e *Evaluator) *wire.QueryResult {
 
 func (s *store) newEvaluator(t *testing.T, query *wire.Query) *Evaluator {
 	t.Helper()
-	plan, failure := Compile(query, s.catalog, shardCount, nil)
+	plan, failure := Compile(query, s.catalog, newLayout(wire.BinaryVersion), nil)
 	if failure != nil {
 		t.Fatalf("query %v: %v", query, failure)
 	}
@@ -137,6 +141,34 @@ func TestBoundsSelectValuesOfTheirType(t *testing.T) {
 	}
 }
 
+func TestCursorBelongsToTheDefinitionOfItsIndex(t *testing.T) {
+	s := newStore("v")
+	s.putObject("k", `{"v":1}`)
+	takeCursor := func(clusterVersion wire.ClusterVersion) string {
+		plan, _ := Compile(&wire.Query{Index: "x", Limit: 1}, s.catalog, newLayout(clusterVersion), nil)
+		return s.completeResult(NewEvaluator(plan)).Cursor
+	}
+	cursor, releasedCursor := takeCursor(wire.Version4), takeCursor(wire.Version3)
+	for name, test := range map[string]struct {
+		cursor     string
+		edit       func(*wire.CatalogIndex)
+		isAccepted bool
+	}{
+		"another ID":                    {cursor, func(x *wire.CatalogIndex) { x.Id, x.Definition.PartitionCount = 7, 4 }, true},
+		"another field":                 {cursor, func(x *wire.CatalogIndex) { x.Definition.Fields = []string{"w"} }, false},
+		"another prefix":                {cursor, func(x *wire.CatalogIndex) { x.Definition.Prefix = "" }, false},
+		"from version 3":                {releasedCursor, func(*wire.CatalogIndex) {}, true},
+		"from version 3, of another ID": {releasedCursor, func(x *wire.CatalogIndex) { x.Id = 7 }, false},
+	} {
+		source := s.catalog.GetSource().CloneVT()
+		test.edit(source.Indexes[0])
+		_, failure := Compile(&wire.Query{Index: "x", Cursor: test.cursor}, index.MustCompileCatalog(source), newLayout(wire.Version4), nil)
+		if (failure == nil) != test.isAccepted {
+			t.Errorf("%s: got the failure %v, expected the cursor to be accepted: %t", name, failure, test.isAccepted)
+		}
+	}
+}
+
 func TestInvalidQueriesNameTheirCause(t *testing.T) {
 	s := newStore("v", "due:time")
 	s.putObject("k", "{}")
@@ -156,12 +188,12 @@ func TestInvalidQueriesNameTheirCause(t *testing.T) {
 		`is not that of a page`:                {Cursor: cursor},
 		`every key with prefix ""`:             {Start: `"k/1"`},
 	} {
-		if _, failure := Compile(query, s.catalog, shardCount, canRead); !strings.Contains(failure.GetMessage(), expected) {
+		if _, failure := Compile(query, s.catalog, newLayout(wire.BinaryVersion), canRead); !strings.Contains(failure.GetMessage(), expected) {
 			t.Errorf("query %v has the failure %v, expected a message with %q", query, failure, expected)
 		}
 	}
 	canReadNothing := func(string) bool { return false }
-	if _, failure := Compile(&wire.Query{Index: "x", Start: "[1]"}, s.catalog, shardCount, canReadNothing); failure.GetCode() != wire.Code_CODE_PERMISSION_DENIED {
+	if _, failure := Compile(&wire.Query{Index: "x", Start: "[1]"}, s.catalog, newLayout(wire.BinaryVersion), canReadNothing); failure.GetCode() != wire.Code_CODE_PERMISSION_DENIED {
 		t.Errorf("an invalid query of an unreadable index has the failure %v, expected a denial", failure)
 	}
 }
