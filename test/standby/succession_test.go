@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -238,4 +239,40 @@ func TestImportContinuesInAClusterWithFewerShards(t *testing.T) {
 
 func startRestoreTarget(t *testing.T) site {
 	return site{clustertest.Start(t, devcluster.Config{ServerCount: serverCount, FaultTolerance: 1, ShardCount: 3}), t}
+}
+
+func TestPageCursorContinuesAfterASwitch(t *testing.T) {
+	north, south := startSites(t)
+	ctx, client := newStepContext(t), connectClient(t, north)
+	declared := qgraph.Index{Name: "rank", Prefix: "load/", Fields: []string{"rank"}}
+	// The second index has another ID than that of the standby, which is seeded later.
+	requireNoError(t, errors.Join(client.CreateIndex(ctx, declared), client.DropIndex(ctx, declared.Name), client.CreateIndex(ctx, declared)))
+	requireNoError(t, errors.Join(putObject(ctx, client, "load/a", `{"rank":2}`), putObject(ctx, client, "load/b", `{"rank":1}`)))
+	readPage := func(client *qgraph.Client, cursor string) (page qgraph.Page) {
+		requireNoError(t, client.View(ctx, func(tx *qgraph.Tx) (err error) {
+			page, err = tx.Query(qgraph.Query{Index: declared.Name, Limit: 1, Cursor: cursor})
+			return err
+		}))
+		return page
+	}
+	first := readPage(client, "")
+	south.expectSuccess("standby", "init", "--primary", north.joinAddresses())
+	south.startCommand("standby", "follow")
+	south.waitUntilCurrent()
+	waitUntil(t, func() error { _, err := south.runCommand("cluster", "promote"); return err }) // until its index is built
+	if second := readPage(connectClient(t, south), first.Cursor); !slices.Equal(second.Keys, []string{"load/a"}) {
+		t.Errorf("the second page has %q, expected load/a", second.Keys)
+	}
+}
+
+func TestLagIgnoresTheJumpOfAPromotion(t *testing.T) {
+	north, south, _ := startPair(t)
+	north.expectSuccess("changes", "consumer", "create", "stopped", "--prefix=key")
+	south.expectSuccess("cluster", "promote")
+	south.expectSuccess("put", "key", "second")
+	consumers, err := connectClient(t, south).ListConsumers(newStepContext(t))
+	requireNoError(t, err)
+	if !slices.ContainsFunc(consumers, func(c qgraph.Consumer) bool { return c.Name == "stopped" && !c.Expired && c.Lag < 2*stepTimeout }) {
+		t.Errorf("got the consumers %+v, expected one with a lag of seconds", consumers)
+	}
 }

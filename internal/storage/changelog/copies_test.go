@@ -46,3 +46,16 @@ func TestOldCopiesExpireWithoutTheNewOnes(t *testing.T) {
 		t.Errorf("changes through %d have expired and %d segments remain, expected %d and 1", rebuilt.GetExpiredTime(), len(rebuilt.segments), oldTime)
 	}
 }
+
+func TestAgeOfChangesIgnoresJumpsOfTheCommitClock(t *testing.T) {
+	const second, floor = 1_000_000, 1 << 48
+	layout, retention := new(wire.Layout), &wire.ChangeRetention{MaxAgeMs: 100_000, MaxBytes: 1 << 30}
+	layout.RaiseCommitClock(20*second, floor)
+	beforeJump, afterJump := committime.FromMicroseconds(10*second), committime.FromMicroseconds(floor+10*second)
+	l := &Log{segments: []*segment{{highestTime: beforeJump}, {highestTime: afterJump}}}
+	for clusterTime, expected := range map[uint64]committime.Time{109 * second: 0, 111 * second: beforeJump, 129 * second: beforeJump, 131 * second: afterJump} {
+		if actual := l.FindExpiryTime(retention, layout, clusterTime, nil); actual != expected {
+			t.Errorf("at the cluster time %d, changes through %d expire, expected %d", clusterTime, actual, expected)
+		}
+	}
+}
