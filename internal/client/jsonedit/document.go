@@ -2,7 +2,7 @@
 //
 // The result is the encoding of the Go value. A stored member that this encoding would lose or change is kept by a
 // holder: the root, or a struct that embeds UnknownFields. Without a holder, Decode fails. No value is ever matched
-// with another by its position or content, so the caller may move, replace and remove values freely.
+// with another by its position or content, so the caller may move, replace and remove holders freely.
 package jsonedit
 
 import (
@@ -22,6 +22,8 @@ type Document[T any] struct {
 	// One of these describes the root: members if it is an object.
 	members *keptMembers
 	whole   keptValue
+
+	partialValues []partialValue
 
 	// If flatText is set, it and flatBaseline replace those. fastjson.PatchFlat then gives the same result several times faster.
 	flatText     []byte
@@ -46,12 +48,12 @@ func (d *Document[T]) decodeGenerally(text []byte) error {
 	}
 	root := reflect.ValueOf(&d.Value).Elem()
 	d.stored = strings.TrimSpace(string(text))
-	filler := holderFiller{reportsLoss: true}
+	filler := holderFiller{reportsLoss: true, partialValues: &d.partialValues}
 	d.members, err = filler.fillHolders(root, d.stored, true)
 	if err != nil || d.members != nil {
 		return err
 	}
-	baseline, err := encodeValue(root, nil)
+	baseline, err := encodeValue(root, nil, forComparison)
 	if err == nil {
 		d.whole, err = filler.newKeptValue(d.stored, baseline, root.Type(), true)
 	}
@@ -66,27 +68,30 @@ func (d *Document[T]) Encode() ([]byte, error) {
 		}
 		return fastjson.Marshal(&d.Value) // for its error
 	}
-	encoded, err := d.encodeGenerally()
-	if err != nil || !strings.Contains(encoded, zeroTimeText) {
+	encoded, err := d.encodeGenerally(forStorage)
+	if err != nil || !strings.Contains(encoded, zeroTimeText) && len(d.partialValues) == 0 {
 		return []byte(encoded), err
 	}
 	var unmodified Document[T]
 	if err := unmodified.decodeGenerally([]byte(d.stored)); err != nil {
 		return nil, err
 	}
-	baseline, err := unmodified.encodeGenerally()
+	baseline, err := unmodified.encodeGenerally(forComparison)
+	if err == nil {
+		err = checkPartialValues(d.partialValues, reflect.ValueOf(&unmodified.Value), reflect.ValueOf(&d.Value), baseline, encoded)
+	}
 	return []byte(omitUnsetTimes(encoded, baseline, d.stored)), err
 }
 
-func (d *Document[T]) encodeGenerally() (string, error) {
-	encoded, err := encodeValue(reflect.ValueOf(&d.Value).Elem(), d.members)
+func (d *Document[T]) encodeGenerally(use purpose) (string, error) {
+	encoded, err := encodeValue(reflect.ValueOf(&d.Value).Elem(), d.members, use)
 	if err != nil {
 		return "", err
 	}
 	if d.members != nil {
-		return d.members.mergeInto(encoded)
+		return d.members.mergeInto(encoded, use)
 	}
-	return d.whole.chooseText(encoded)
+	return d.whole.chooseText(encoded, use)
 }
 
 // Unmarshal is json.Unmarshal for a target that is the zero T, and also fills each UnknownFields in it.
@@ -104,15 +109,15 @@ func Marshal(value any) ([]byte, error) {
 	if err != nil || value == nil || !describeType(reflect.TypeOf(value)).mayContainHolder() {
 		return encoded, err
 	}
-	merged, err := addKeptMembers(reflect.ValueOf(value), string(encoded), nil)
+	merged, err := addKeptMembers(reflect.ValueOf(value), string(encoded), nil, forStorage)
 	return []byte(merged), err
 }
 
 // encodeValue is Marshal for an addressable value. It leaves out the members of excluded, if value itself holds them.
-func encodeValue(value reflect.Value, excluded *keptMembers) (string, error) {
+func encodeValue(value reflect.Value, excluded *keptMembers, use purpose) (string, error) {
 	encoded, err := fastjson.Marshal(value.Addr().Interface())
 	if err != nil {
 		return "", err
 	}
-	return addKeptMembers(value, string(encoded), excluded)
+	return addKeptMembers(value, string(encoded), excluded, use)
 }

@@ -13,6 +13,8 @@ import (
 type holderFiller struct {
 	// reportsLoss makes it an error that a struct without UnknownFields loses a stored value.
 	reportsLoss bool
+	// partialValues, unless nil, collects the values that are read only in part.
+	partialValues *[]partialValue
 }
 
 // fillHolders fills each UnknownFields in the addressable value, which was decoded from stored. It returns the members of
@@ -36,7 +38,7 @@ func (f holderFiller) fillHolders(value reflect.Value, stored string, isRoot boo
 	if !isObject(stored) || !isRoot && !holder.CanSet() || !value.CanInterface() {
 		return nil, nil
 	}
-	baseline, err := encodeValue(value, nil)
+	baseline, err := encodeValue(value, nil, forComparison)
 	if err != nil || !isObject(baseline) {
 		return nil, err
 	}
@@ -100,6 +102,17 @@ func (f holderFiller) newKeptValue(stored, baseline string, goType reflect.Type,
 	default:
 		related.isKept = true
 	}
+	if related.isKept {
+		related.unreadValue = visitLossyValues(stored, baseline, goType, findUnreadValue)
+	}
+	if related.partLoss != nil && f.partialValues != nil {
+		_ = visitLossyValues(stored, baseline, goType, func(stored, baseline string, goType reflect.Type) error {
+			if isContainer(stored) {
+				*f.partialValues = append(*f.partialValues, partialValue{stored, baseline, goType})
+			}
+			return nil
+		})
+	}
 	return related, nil
 }
 
@@ -107,7 +120,7 @@ func (f holderFiller) newKeptValue(stored, baseline string, goType reflect.Type,
 func (f holderFiller) newOmittedValue(stored string, parent reflect.Value, omitted *field) (related keptValue, err error) {
 	encoded := "null"
 	if value, _ := parent.FieldByIndexErr(omitted.index); value.CanAddr() && value.CanInterface() {
-		encoded, err = encodeValue(value, nil)
+		encoded, err = encodeValue(value, nil, forComparison)
 	}
 	if err != nil { // MarshalJSON need not accept a value that is omitted
 		encoded = "null"
@@ -119,7 +132,7 @@ func (f holderFiller) newOmittedValue(stored string, parent reflect.Value, omitt
 
 // addKeptMembers returns encoded, the encoding of value, with the members of each UnknownFields in value. It leaves out
 // those of excluded, if value itself holds them.
-func addKeptMembers(value reflect.Value, encoded string, excluded *keptMembers) (string, error) {
+func addKeptMembers(value reflect.Value, encoded string, excluded *keptMembers, use purpose) (string, error) {
 	value = dereferenceValue(value)
 	if !isContainer(encoded) || !value.IsValid() {
 		return encoded, nil
@@ -128,7 +141,7 @@ func addKeptMembers(value reflect.Value, encoded string, excluded *keptMembers) 
 	if description.mayContainHolder() && !description.isCustom {
 		items := splitItems(encoded)
 		err := visitChildren(value, description, items, false, func(child reflect.Value, text *string) (err error) {
-			*text, err = addKeptMembers(child, *text, nil)
+			*text, err = addKeptMembers(child, *text, nil, use)
 			return err
 		})
 		if err != nil {
@@ -138,7 +151,7 @@ func addKeptMembers(value reflect.Value, encoded string, excluded *keptMembers) 
 	}
 	if holder := description.findHolder(value); holder.IsValid() && holder.CanInterface() {
 		if kept := holder.Convert(reflect.TypeFor[UnknownFields]()).Interface().(UnknownFields).kept; kept != nil && kept != excluded {
-			return kept.mergeInto(encoded)
+			return kept.mergeInto(encoded, use)
 		}
 	}
 	return encoded, nil

@@ -22,11 +22,24 @@ type keptValue struct {
 	isKept bool
 	// partLoss is set if the Go value lacks a part of stored. An edit of the rest would lose that part.
 	partLoss error
+	// unreadValue is the result of findUnreadValue for a part of stored.
+	unreadValue error
 }
 
+// purpose tells whether an encoding will be stored, or only be compared.
+type purpose bool
+
+const (
+	forStorage    purpose = true
+	forComparison purpose = false
+)
+
 // chooseText returns the text to store for a Go value that now has the encoding encoded, or "" for none.
-func (k *keptValue) chooseText(encoded string) (string, error) {
+func (k *keptValue) chooseText(encoded string, use purpose) (string, error) {
 	if k.isKept && encoded == k.baseline {
+		if use == forStorage && k.unreadValue != nil {
+			return "", k.unreadValue
+		}
 		return k.stored, nil
 	}
 	if k.partLoss != nil && !isCleared(encoded) {
@@ -59,7 +72,7 @@ func (k *keptMembers) isNeeded() bool {
 }
 
 // mergeInto returns encoded, which is the holder's encoding, with the kept members.
-func (k *keptMembers) mergeInto(encoded string) (string, error) {
+func (k *keptMembers) mergeInto(encoded string, use purpose) (string, error) {
 	if !isObject(encoded) {
 		return encoded, nil
 	}
@@ -71,7 +84,7 @@ func (k *keptMembers) mergeInto(encoded string) (string, error) {
 		if k.customType != nil && member.baseline == "" {
 			name = matchName(current, name) // the type may have omitted the member, and so not shown its name
 		}
-		text, err := member.chooseText(current.takeText(name))
+		text, err := member.chooseText(current.takeText(name), use)
 		merged[index] = item{member.quotedName, member.name, text}
 		if err != nil {
 			return "", addPathStep(err, merged[index], index)
