@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tidwall/gjson"
+
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
@@ -16,6 +18,8 @@ import (
 type Restriction struct {
 	prefix  string
 	clauses []clause
+	// arrayGroups has the clauses of each array that has several. One element must meet them all.
+	arrayGroups [][]clause
 }
 
 // clause requires one field to have one of some values.
@@ -53,7 +57,41 @@ func CompileRestriction(prefix string, valuesByField map[string][]string) (*Rest
 		}
 		r.clauses = append(r.clauses, added)
 	}
+	for i, first := range r.clauses {
+		if !slices.ContainsFunc(r.clauses[:i], first.sharesArray) {
+			group := slices.DeleteFunc(slices.Clone(r.clauses), func(other clause) bool { return !first.sharesArray(other) })
+			if len(group) > 1 {
+				r.arrayGroups = append(r.arrayGroups, group)
+			}
+		}
+	}
 	return r, nil
+}
+
+func (c *clause) getField() *field { return &c.projection.fields[0] }
+
+func (c *clause) sharesArray(other clause) bool {
+	a, b := c.getField(), other.getField()
+	return a.arrayDepth > 0 && slices.Equal(a.path[:a.arrayDepth], b.path[:b.arrayDepth])
+}
+
+// hasMatchingElement reports whether one element of the array of group meets all its clauses.
+func hasMatchingElement(group []clause, d *document) (found bool) {
+	elements := *group[0].getField()
+	elements.path = elements.path[:elements.arrayDepth]
+	d.visitMembers(&elements, func(element gjson.Result) {
+		found = found || !slices.ContainsFunc(group, func(c clause) bool {
+			encoded, _ := c.getField().encodeMember(followPath(element, c.getField().path[elements.arrayDepth:])) // null if it does not fit
+			return !c.encodedValues[encoded]
+		})
+	})
+	return found
+}
+
+func (r *Restriction) allowsDocument(key string, d *document) bool {
+	return strings.HasPrefix(key, r.prefix) &&
+		!slices.ContainsFunc(r.clauses, func(c clause) bool { return !c.isMetBy(key, d) }) &&
+		!slices.ContainsFunc(r.arrayGroups, func(group []clause) bool { return !hasMatchingElement(group, d) })
 }
 
 func (c *clause) isMetBy(key string, d *document) bool {
@@ -66,7 +104,7 @@ func (c *clause) isMetBy(key string, d *document) bool {
 
 // isImpliedBy reports whether c holds for every object with an entry in x whose sort key starts with head.
 func (c *clause) isImpliedBy(x *Index, head string) bool {
-	own := &c.projection.fields[0]
+	own := c.getField()
 	isAllowed := func(f *field, encoded string) bool {
 		return f.text == own.text && slices.Equal(f.path, own.path) && f.label == own.label && c.encodedValues[encoded]
 	}
@@ -97,15 +135,14 @@ func (rs Restrictions) AllowsItem(item *wire.Item) bool {
 		return false
 	}
 	d := &document{content: item.Content}
-	return slices.ContainsFunc(rs, func(r *Restriction) bool {
-		return strings.HasPrefix(item.Key, r.prefix) && !slices.ContainsFunc(r.clauses, func(c clause) bool { return !c.isMetBy(item.Key, d) })
-	})
+	return slices.ContainsFunc(rs, func(r *Restriction) bool { return r.allowsDocument(item.Key, d) })
 }
 
-// AllowsEntries reports whether every object is allowed that has an entry in x whose sort key starts with head.
+// AllowsEntries reports whether every object is allowed that has an entry in x whose sort key starts with head. No index
+// implies one of arrayGroups, because each of its fields and conditions takes any element.
 func (rs Restrictions) AllowsEntries(x *Index, head string) bool {
 	return slices.ContainsFunc(rs, func(r *Restriction) bool {
-		return strings.HasPrefix(x.Definition.Prefix, r.prefix) &&
+		return strings.HasPrefix(x.Definition.Prefix, r.prefix) && len(r.arrayGroups) == 0 &&
 			!slices.ContainsFunc(r.clauses, func(c clause) bool { return !c.isImpliedBy(x, head) })
 	})
 }

@@ -76,3 +76,32 @@ func TestRestrictionNeedsEveryField(t *testing.T) {
 		}
 	}
 }
+
+func TestOneElementMustMeetAllClausesOnItsArray(t *testing.T) {
+	restriction, err := CompileRestriction("s/", map[string][]string{
+		"members[].user:nocase": {`"ann"`}, "members[].role": {`"owner"`, `"editor"`}, "tags[]": {`"open"`},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	rights := Restrictions{restriction}
+	for members, expected := range map[string]bool{
+		`[{"user": "bob", "role": "owner"}, {"user": "Ann", "role": "editor"}]`: true, `{"user": "ann", "role": "owner"}`: true,
+		`[{"user": "bob", "role": "owner"}, {"user": "ann", "role": "banned"}]`: false, `[{"role": "owner"}, {"user": "ann"}]`: false, `[]`: false,
+	} {
+		value := fmt.Appendf(nil, `{"tags": ["new", "open"], "members": %s}`, members)
+		if isAllowed := rights.AllowsItem(&wire.Item{Key: "s/1", Content: wire.Encode(&wire.Content{Value: value})}); isAllowed != expected {
+			t.Errorf("AllowsItem is %v for %s, expected %v", isAllowed, value, expected)
+		}
+	}
+	x, err := Compile(&wire.CatalogIndex{Definition: &wire.IndexDefinition{
+		Name: "x", Prefix: "s/", PartitionCount: 2, EncodingVersion: lastEncoding,
+		Fields: []string{"due"}, Conditions: []string{"members[].user:nocase = ann", "members[].role = owner", "tags[] = open"},
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if rights.AllowsEntries(x, "") {
+		t.Error("the entries of an index whose conditions different elements may meet are allowed")
+	}
+}
