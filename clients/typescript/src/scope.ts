@@ -1,3 +1,4 @@
+import { AsyncContext } from "#async_context";
 import { drainMicrotasks } from "#microtasks";
 import { QGraphError } from "./errors.js";
 import { WriteSet } from "./writeset.js";
@@ -11,7 +12,11 @@ interface RunStatus {
 const missingAwaitMessage = "a transaction function returned before its work had finished; is an await missing?";
 const openChildMessage =
   "a transaction was used while its nest was open; inside a nest use only the function's argument, and await each nest before any other call";
+const failedNestMessage = "code of a failed nest has used the outer transaction; inside a nest use only the function's argument";
 const pendingReadMessage = "nest was called while a read of its transaction was in progress; await each read before a nest";
+
+/** The innermost nest that has started the running code, also through a timer. */
+const currentNest = new AsyncContext<Scope>();
 
 /**
  * A transaction function, or a function passed to `nest`, with its writes and its unfinished calls.
@@ -44,6 +49,8 @@ export class Scope {
   checkUsable(): void {
     this.#checkRunning();
     if (this.#hasOpenChild) throw (this.#run.runError = new QGraphError("invalid", openChildMessage));
+    const nest = currentNest.getStore();
+    if (nest && nest.#run === this.#run && nest.#isWithinState("failed")) throw (this.#run.runError = new QGraphError("invalid", failedNestMessage));
   }
 
   /** A call after the function has returned also fails the run, whose writes would be incomplete, unless a failure undoes them. */
@@ -137,7 +144,7 @@ export class Scope {
     const child = new Scope(this.#run, this);
     this.#hasAsyncCall = this.#hasOpenChild = true;
     try {
-      const result = await child.execute(() => body(child));
+      const result = await child.execute(() => currentNest.run(child, () => body(child)));
       child.writes.mergeIntoParent();
       return result;
     } catch (error) {

@@ -61,6 +61,25 @@ await expectOutcome("a late handler of a failed nest writes through the outer tr
   await tx.getMany([`${prefix}second`]);
 });
 
+// Expected to fail in a browser (docs/limits.md). It has no asynchronous context, so the write commits like one of the outer function.
+const timerOutcome = process.execArgv.includes("--conditions=browser") ? ["late"] : "invalid";
+await expectOutcome("a timer of a failed nest writes through the outer transaction", timerOutcome, async (tx, prefix) => {
+  let [endNest, written] = [() => {}, Promise.resolve()];
+  const nestEnded = new Promise<void>((resolve) => (endNest = resolve));
+  await tx.nest(() => {
+    written = nestEnded.then(() => yieldToEventLoop()).then(() => tx.put(`${prefix}late`, "")).catch(ignoreError);
+    throw failure;
+  }).catch(ignoreError);
+  endNest();
+  await written;
+});
+
+await expectOutcome("a timer of the outer function writes after a failed nest", ["outer"], async (tx, prefix) => {
+  await tx.nest(() => yieldToEventLoop().then(() => Promise.reject(failure))).catch(ignoreError);
+  await yieldToEventLoop();
+  tx.put(`${prefix}outer`, "");
+});
+
 await expectOutcome("a late handler of a failed nest writes through its argument", ["outer"], async (tx, prefix) => {
   await tx.nest((nested) => Promise.all([
     nested.get(`${prefix}first`),

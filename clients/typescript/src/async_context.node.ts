@@ -1,0 +1,1 @@
+export { AsyncLocalStorage as AsyncContext } from "node:async_hooks";
