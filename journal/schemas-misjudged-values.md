@@ -16,7 +16,7 @@ Model-run tests found all four. The tests are in `internal/base/schema`.
 
 ## Stored objects
 
-Only writes are checked, and restores and standbys are exempt. So an object that only the lax checks accepted stays readable and is copied, and its next write must fit. During an upgrade, the session server's release decides.
+Only writes are checked, and restores and standbys are exempt. So an object that only the lax checks accepted stays readable and is copied, and its next write must fit. During an upgrade, the session server's release decides. Once the cluster has version 4, every schema is checked again, so `valid` is no result of the lax checks (`TestSchemasOfVersion3AreCheckedAgainOnce` in `internal/base/index`). That costs one background pass over those objects. The exception is a restore or promotion by the new command on a cluster that still has version 3, whose check counts as strict.
 
 ## Cost
 

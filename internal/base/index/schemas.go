@@ -98,6 +98,7 @@ func (r Registry) ReplaceSchemas(schemas []*wire.Schema) {
 	}
 	r.Schemas = cmp.Or(r.Schemas, new(wire.SchemaRegistry))
 	r.Schemas.ChangeCount++
+	r.Schemas.HasVersion4Checks = r.Schemas.HasVersion4Checks || len(r.Schemas.Records) == 0
 	records := make([]*wire.SchemaRecord, len(schemas))
 	for i, schema := range schemas {
 		records[i] = &wire.SchemaRecord{Schema: schema.CloneVT()}
@@ -124,6 +125,21 @@ func (r Registry) publishSchemas(version uint64, shardCount uint32) (isChanged b
 			record.CatalogVersion, record.Cursors = r.Catalog.SchemasVersion, splitRanges(shardCount)
 		}
 	}
+	return true
+}
+
+// MigrateSchemas restarts the checks that began before wire.Version4, which the cluster must have. Their servers accepted
+// some invalid values.
+func (r Registry) MigrateSchemas(shardCount uint32) (isChanged bool) {
+	if r.Schemas == nil || r.Schemas.HasVersion4Checks {
+		return false
+	}
+	for _, record := range r.Schemas.Records {
+		if record.CatalogVersion != 0 {
+			record.Cursors, record.Findings = splitRanges(shardCount), nil
+		}
+	}
+	r.Schemas.HasVersion4Checks = true
 	return true
 }
 

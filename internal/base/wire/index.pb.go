@@ -816,6 +816,7 @@ type SchemaRegistry struct {
 	UnlistedChangeCount  uint64                 `protobuf:"varint,3,opt,name=unlisted_change_count,json=unlistedChangeCount,proto3" json:"unlisted_change_count,omitempty"`    // that of the last request about a prefix that has no record
 	PublishedChangeCount uint64                 `protobuf:"varint,4,opt,name=published_change_count,json=publishedChangeCount,proto3" json:"published_change_count,omitempty"` // the catalog has the result of this many
 	PreviousChangeCount  uint64                 `protobuf:"varint,5,opt,name=previous_change_count,json=previousChangeCount,proto3" json:"previous_change_count,omitempty"`    // the same, for an earlier catalog that every shard has logged
+	HasVersion4Checks    bool                   `protobuf:"varint,20,opt,name=has_version4_checks,json=hasVersion4Checks,proto3" json:"has_version4_checks,omitempty"`         // no record has a finding or a progress from the laxer checks of cluster version 3
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -883,6 +884,13 @@ func (x *SchemaRegistry) GetPreviousChangeCount() uint64 {
 		return x.PreviousChangeCount
 	}
 	return 0
+}
+
+func (x *SchemaRegistry) GetHasVersion4Checks() bool {
+	if x != nil {
+		return x.HasVersion4Checks
+	}
+	return false
 }
 
 type SchemaRecord struct {
@@ -1609,13 +1617,14 @@ const file_qgraph_wire_v1_index_proto_rawDesc = "" +
 	"\fname_changes\x18\x06 \x03(\v2\x1f.qgraph.wire.v1.IndexNameChangeR\vnameChanges\x122\n" +
 	"\x15unlisted_change_count\x18\a \x01(\x04R\x13unlistedChangeCount\x12*\n" +
 	"\x11has_unlisted_drop\x18\b \x01(\bR\x0fhasUnlistedDrop\x128\n" +
-	"\aschemas\x18\x14 \x01(\v2\x1e.qgraph.wire.v1.SchemaRegistryR\aschemas\"\x89\x02\n" +
+	"\aschemas\x18\x14 \x01(\v2\x1e.qgraph.wire.v1.SchemaRegistryR\aschemas\"\xb9\x02\n" +
 	"\x0eSchemaRegistry\x126\n" +
 	"\arecords\x18\x01 \x03(\v2\x1c.qgraph.wire.v1.SchemaRecordR\arecords\x12!\n" +
 	"\fchange_count\x18\x02 \x01(\x04R\vchangeCount\x122\n" +
 	"\x15unlisted_change_count\x18\x03 \x01(\x04R\x13unlistedChangeCount\x124\n" +
 	"\x16published_change_count\x18\x04 \x01(\x04R\x14publishedChangeCount\x122\n" +
-	"\x15previous_change_count\x18\x05 \x01(\x04R\x13previousChangeCount\"\xfd\x01\n" +
+	"\x15previous_change_count\x18\x05 \x01(\x04R\x13previousChangeCount\x12.\n" +
+	"\x13has_version4_checks\x18\x14 \x01(\bR\x11hasVersion4Checks\"\xfd\x01\n" +
 	"\fSchemaRecord\x12.\n" +
 	"\x06schema\x18\x01 \x01(\v2\x16.qgraph.wire.v1.SchemaR\x06schema\x12!\n" +
 	"\fchange_count\x18\x02 \x01(\x04R\vchangeCount\x12'\n" +

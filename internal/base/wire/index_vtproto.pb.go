@@ -297,6 +297,7 @@ func (m *SchemaRegistry) CloneVT() *SchemaRegistry {
 	r.UnlistedChangeCount = m.UnlistedChangeCount
 	r.PublishedChangeCount = m.PublishedChangeCount
 	r.PreviousChangeCount = m.PreviousChangeCount
+	r.HasVersion4Checks = m.HasVersion4Checks
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*SchemaRecord, len(rhs))
 		for k, v := range rhs {
@@ -1223,6 +1224,18 @@ func (m *SchemaRegistry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasVersion4Checks {
+		i--
+		if m.HasVersion4Checks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.PreviousChangeCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousChangeCount))
@@ -2188,6 +2201,9 @@ func (m *SchemaRegistry) SizeVT() (n int) {
 	}
 	if m.PreviousChangeCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousChangeCount))
+	}
+	if m.HasVersion4Checks {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4336,6 +4352,26 @@ func (m *SchemaRegistry) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasVersion4Checks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasVersion4Checks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -68,11 +68,11 @@ func HandleRequest(
 	return response, nil
 }
 
-// MigrateIndexes returns once it has suspended an index of an earlier release, or declared its replacement. The cluster must
-// have wire.Version4.
+// MigrateIndexes returns once it has suspended an index of an earlier release, declared its replacement, or restarted
+// the checks of that release's schemas. The cluster must have wire.Version4.
 func (b Builder) MigrateIndexes(ctx context.Context) error {
 	_, err := updateRegistry(txn.WaiveMaintenance(ctx), b.Engine, func(tx *txn.Tx, registry index.Registry) error {
-		if !registry.MigrateIndexes() {
+		if !registry.MigrateIndexes() && !registry.MigrateSchemas(b.ShardCount) {
 			return tx.Wait()
 		}
 		return nil

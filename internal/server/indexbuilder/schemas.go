@@ -30,6 +30,9 @@ func handleSchemaRequest(
 	registry, err := updateRegistry(ctx, engine, func(_ *txn.Tx, registry index.Registry) error {
 		if request.IsChange() {
 			isOutdated, failure = registry.ApplySchemaRequest(request)
+			if clusterVersion >= wire.Version4 {
+				registry.MigrateSchemas(shardCount)
+			}
 		}
 		return nil
 	})

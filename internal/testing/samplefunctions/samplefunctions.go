@@ -35,6 +35,7 @@ var Functions = map[string]func(*qgraph.Tx, []byte) ([]byte, error){
 var (
 	remembered = map[string]bool{}
 	retained   [][]byte
+	lastID     uint64
 )
 
 func init() {
@@ -50,6 +51,10 @@ func init() {
 	function.Register("remember", func(tx *qgraph.Tx, argument []byte) ([]byte, error) {
 		remembered[function.GetCaller(tx)+":"+string(argument)] = true
 		return fmt.Append(nil, remembered), nil
+	})
+	function.Register("next-id", func(*qgraph.Tx, []byte) ([]byte, error) {
+		lastID++
+		return strconv.AppendUint(nil, lastID, 10), nil
 	})
 	function.Register("draw-random", func(*qgraph.Tx, []byte) ([]byte, error) {
 		return strconv.AppendUint(nil, rand.Uint64(), 10), nil
