@@ -31,6 +31,7 @@ func TestPublicAPI(t *testing.T) {
 		"live query": testLiveQuery, "many counters": testManyCounters, "patch": testPatch,
 		"operation order": testOperationOrder, "reused idempotency key": testReusedIdempotencyKey, "groups": testGroups,
 		"background": testBackground, "large watch request": testLargeWatchRequest, "many labels": testManyLabels,
+		"end of a page": testConditionCoversEndOfPage, "null bound": testNullBoundIsRefused,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, caller{url: local.GetURL(0)}, caller{url: local.GetURL(1)}) })
 	}

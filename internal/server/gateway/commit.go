@@ -96,8 +96,8 @@ func evaluateCondition(tx *txn.Tx, versions epoch, condition *qgraphv1.Condition
 		value, err := tx.GetCounter(condition.Key, test.Counter.GetName())
 		return value == test.Counter.GetValue(), err
 	case *qgraphv1.Condition_Scan:
-		objects, _, err := scanPage(tx, test.Scan.GetRequest(), 0)
-		return versions.digestPage(objects) == test.Scan.GetVersion(), err
+		page, err := scanPage(tx, versions, test.Scan.GetRequest())
+		return page.version == test.Scan.GetVersion(), err
 	case *qgraphv1.Condition_Query:
 		return evaluateQueryCondition(tx, versions, test.Query)
 	}

@@ -72,13 +72,13 @@ func countResults(tx *txn.Tx, request *qgraphv1.QueryRequest) (uint64, error) {
 	return uint64(count), err
 }
 
-// digestQuery returns a version that covers the keys of page and the versions of its objects.
+// digestQuery returns a version that covers the keys of page, the versions of its objects, and its cursor.
 func (e epoch) digestQuery(page txn.Page) string {
 	objects := page.Objects
 	for _, key := range page.Keys[len(objects):] {
 		objects = append(objects, txn.Object{Key: key})
 	}
-	return e.digestPage(objects)
+	return e.digestPage(objects, page.Cursor != "", page.Cursor)
 }
 
 func evaluateQueryCondition(tx *txn.Tx, versions epoch, condition *qgraphv1.QueryCondition) (holds bool, err error) {
@@ -103,9 +103,15 @@ func convertQuery(request *qgraphv1.QueryRequest) (query txn.Query, err error) {
 		err = errors.Join(err, cause)
 		return converted
 	}
+	convertBound := func(name string, value *structpb.Value) any {
+		if _, isNull := value.GetKind().(*structpb.Value_NullValue); isNull { // in every other field, null means unset
+			err = errors.Join(err, fmt.Errorf("%w: %s is null; omit it for no bound, or select null with equal", txn.ErrInvalid, name))
+		}
+		return convertValue(value)
+	}
 	query = txn.Query{
 		Index: request.GetIndex(), RefersTo: request.GetRefersTo(), Prefix: request.GetPrefix(),
-		Start: convertValue(request.GetStart()), End: convertValue(request.GetEnd()),
+		Start: convertBound("start", request.GetStart()), End: convertBound("end", request.GetEnd()),
 		ExcludeStart: request.GetExcludeStart(), IncludeEnd: request.GetIncludeEnd(), Reverse: request.GetReverse(),
 		Limit: int(request.GetLimit()), Cursor: request.GetCursor(), KeysOnly: request.GetKeysOnly(),
 	}

@@ -157,33 +157,39 @@ func readObjects(tx *txn.Tx, keys []string) ([]txn.Object, error) {
 
 func (s service) Scan(ctx context.Context, request *qgraphv1.ScanRequest) (*qgraphv1.ScanResponse, error) {
 	return runView(ctx, s, request.Background, func(tx *txn.Tx, versions epoch) (*qgraphv1.ScanResponse, error) {
-		objects, hasMore, err := scanPage(tx, request, 1)
-		if err != nil {
-			return nil, err
-		}
-		response := &qgraphv1.ScanResponse{Objects: versions.convertObjects(objects...), Version: versions.digestPage(objects)}
-		if hasMore {
-			response.NextAfter = objects[len(objects)-1].Key
-		}
-		return response, nil
+		page, err := scanPage(tx, versions, request)
+		return &qgraphv1.ScanResponse{Objects: versions.convertObjects(page.objects...), NextAfter: page.nextAfter, Version: page.version}, err
 	})
 }
 
-// scanPage also reads up to lookaheadCount objects after the page, and reports whether there is one.
-func scanPage(tx *txn.Tx, request *qgraphv1.ScanRequest, lookaheadCount int) (objects []txn.Object, hasMore bool, err error) {
-	pageSize, err := resolvePageSize(request.GetLimit())
-	if err != nil {
-		return nil, false, err
-	}
-	objects, err = tx.Scan(request.GetPrefix(), txn.ScanOptions{After: request.GetAfter(), Limit: pageSize + lookaheadCount})
-	return objects[:min(len(objects), pageSize)], len(objects) > pageSize, err
+type scannedPage struct {
+	objects            []txn.Object
+	nextAfter, version string
 }
 
-// digestPage returns a version that covers the keys and versions of a scanned page.
-func (e epoch) digestPage(objects []txn.Object) string {
+// scanPage also reads the object after the page, so that its transaction validates whether there is one.
+func scanPage(tx *txn.Tx, versions epoch, request *qgraphv1.ScanRequest) (page scannedPage, err error) {
+	pageSize, err := resolvePageSize(request.GetLimit())
+	if err != nil {
+		return page, err
+	}
+	page.objects, err = tx.Scan(request.GetPrefix(), txn.ScanOptions{After: request.GetAfter(), Limit: pageSize + 1})
+	if len(page.objects) > pageSize {
+		page.objects, page.nextAfter = page.objects[:pageSize], page.objects[pageSize-1].Key
+	}
+	page.version = versions.digestPage(page.objects, len(page.objects) == pageSize, page.nextAfter)
+	return page, err
+}
+
+// digestPage returns a version that covers the keys and versions of a page and, if it is full, where the next one starts.
+// A server whose digest omits that position agrees only about pages that are not full, which have none.
+func (e epoch) digestPage(objects []txn.Object, isFull bool, nextPosition string) string {
 	var encoded []byte
 	for _, object := range objects {
 		encoded = binary.AppendUvarint(append(binary.AppendUvarint(encoded, uint64(len(object.Key))), object.Key...), object.Version())
+	}
+	if isFull {
+		encoded = append(append(encoded, 0), nextPosition...) // no key has the length 0
 	}
 	digest := sha256.Sum256(encoded)
 	return string(e) + hex.EncodeToString(digest[:16])
