@@ -28,17 +28,6 @@ var threeServers = devcluster.Config{ServerCount: 3, ShardCount: 8, FaultToleran
 
 func TestMain(m *testing.M) { clustertest.Main(m, "TestPython") }
 
-// requireProgram skips the test on a machine without a program that .ci/run installs.
-func requireProgram(t *testing.T, name string, arguments ...string) {
-	t.Helper()
-	err := exec.CommandContext(t.Context(), name, arguments...).Run()
-	if err != nil && os.Getenv("CI") != "" {
-		t.Fatalf("%s %v: %v", name, arguments, err)
-	} else if err != nil {
-		t.Skipf("%s %v: %v", name, arguments, err)
-	}
-}
-
 func runQGraph(t *testing.T, local *devcluster.Cluster, arguments ...string) string {
 	t.Helper()
 	output, err := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), append(arguments, "--address", local.GetAddresses()[0])...).CombinedOutput()
@@ -49,7 +38,7 @@ func runQGraph(t *testing.T, local *devcluster.Cluster, arguments ...string) str
 }
 
 func TestPythonClient(t *testing.T) {
-	requireProgram(t, "python3", "-c", "from typing import Self")
+	clustertest.RequireProgram(t, "python3", "-c", "from typing import Self")
 	local := clustertest.Start(t, threeServers)
 	runQGraph(t, local, "changes", "enable")
 	runQGraph(t, local, "function", "deploy", "../e2e/testdata/calls")
@@ -57,7 +46,7 @@ func TestPythonClient(t *testing.T) {
 }
 
 func TestPythonClientWithARangeRight(t *testing.T) {
-	requireProgram(t, "python3", "-c", "from typing import Self")
+	clustertest.RequireProgram(t, "python3", "-c", "from typing import Self")
 	config := threeServers
 	config.TLS = true
 	local := clustertest.Start(t, config)
@@ -67,7 +56,7 @@ func TestPythonClientWithARangeRight(t *testing.T) {
 	if err := errors.Join(adminErr, err); err != nil {
 		t.Fatal(err)
 	}
-	runPythonTests(t, local, "tests/test_tls.py",
+	runPythonTests(t, local, "tests/test_tls.py", "QGRAPH="+clustertest.BuildBinary(t),
 		"QGRAPH_TLS_CA="+local.GetIssuer().GetTrustPath(), "ADMIN_TOKEN="+adminToken, "DISPATCHER_TOKEN="+dispatcherToken)
 }
 
@@ -82,8 +71,8 @@ func runPythonTests(t *testing.T, local *devcluster.Cluster, path string, variab
 }
 
 func TestJavaExampleReassignsOnceDespiteConflictsAndLostResponses(t *testing.T) {
-	requireProgram(t, "javac", "-version")
-	requireProgram(t, "test", "-f", gsonPath)
+	clustertest.RequireProgram(t, "javac", "-version")
+	clustertest.RequireProgram(t, "test", "-f", gsonPath)
 	classDirectory := t.TempDir()
 	compiler := exec.CommandContext(t.Context(), "javac", "-Xlint:all", "-Werror", "-cp", gsonPath, "-d", classDirectory, "../../examples/java/Reassign.java")
 	if output, err := compiler.CombinedOutput(); err != nil {

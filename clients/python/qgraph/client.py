@@ -6,13 +6,14 @@ import time
 import uuid
 from collections.abc import Callable, Generator, Sequence
 from dataclasses import dataclass
-from typing import Any, Self, TypeVar
+from typing import Any, Self, TypeVar, cast
 
+from .callbacks import is_from_signal_handler, require_completion
 from .consumer import CommittedTransaction, run_worker
-from .errors import PendingError, QGraphError, UnknownOutcomeError
-from .objects import Message, decode_content, encode_content
+from .errors import PendingError, QGraphError
+from .objects import Message, copy_request, decode_content, encode_content
 from .transaction import Transaction
-from .transport import FIRST_TIMEOUT_SECONDS, Backoff, Transport
+from .transport import Backoff, Delivery, Transport
 from .watch import Frame, generate_frames
 
 Result = TypeVar("Result")
@@ -27,7 +28,7 @@ class CallResult:
 
 
 class Client:
-    """A client of one cluster. It is safe for concurrent use by threads.
+    """A client of one cluster. It is safe for concurrent use by threads, and in forked processes.
 
     urls are servers' HTTP addresses, or a load balancer's. token may be a function, which is called for each request.
     timeout is the seconds for which an operation is retried.
@@ -60,6 +61,7 @@ class Client:
         """Run function as a transaction, and return its result once that has committed. It is rerun after a conflict.
 
         The change feed shows annotation with the transaction.
+        function must be synchronous.
         Raise PendingError if the outcome is unknown. After any other Exception, nothing was committed.
         """
         return self._run_transaction(function, annotation, is_read_only=False)
@@ -89,7 +91,7 @@ class Client:
 
         Raise "unavailable" if no server continues the watch within the timeout.
         """
-        return generate_frames(self._transport, fields, self._timeout_seconds)
+        return generate_frames(self._transport, copy_request(fields), self._timeout_seconds)
 
     def consume(
         self,
@@ -101,8 +103,8 @@ class Client:
     ) -> None:
         """Pass a consumer's transactions to handle_batch, at least once each, until stop is set. It outlasts outages.
 
-        A batch is acknowledged when handle_batch returns. An exception releases the batch, and is raised.
-        A consumer with several partitions needs a worker for each.
+        A batch is acknowledged when handle_batch, which must be synchronous, returns.
+        An exception releases the batch, and is raised. A consumer with several partitions needs a worker for each.
         """
         run_worker(self._transport, {"consumer": name, "partition": partition}, handle_batch, stop or threading.Event())
 
@@ -117,21 +119,40 @@ class Client:
 
     def _run_transaction(self, function: Callable[[Transaction], Result], annotation: str, is_read_only: bool) -> Result:
         deadline = self._get_deadline()
-        backoff = Backoff(deadline)
+        backoff, validates_listed_objects = Backoff(deadline), False
         while True:
-            transaction = Transaction(self._transport, deadline, is_read_only)
+            transaction = Transaction(self._transport, deadline, is_read_only, validates_listed_objects)
             try:
-                result = function(transaction)
-                transaction._check_reads()
-            except Exception:
-                # The reads of a run can be from different states, so an exception counts only if they were consistent.
-                if not (conflict := self._find_conflict(transaction._finish(discards_writes=True), "", deadline)):
-                    transaction._check_reads()
+                result, conflict = self._run_once(function, transaction, annotation, deadline)
+            except QGraphError as error:
+                # An object of a keys_only page may have left the credential's range and returned, which fails no condition.
+                if error.code != "permission_denied" or not transaction._has_unvalidated_objects:
                     raise
-            else:
-                if not (conflict := self._find_conflict(transaction._finish(discards_writes=False), annotation, deadline)):
-                    return result
+                validates_listed_objects = True
+                continue
+            if not conflict:
+                return cast(Result, result)
             backoff.wait_or_raise(conflict)
+
+    def _run_once(
+        self, function: Callable[[Transaction], Result], transaction: Transaction, annotation: str, deadline: float
+    ) -> tuple[Result | None, QGraphError | None]:
+        """Return the result of function, and the conflict that requires a rerun, if any."""
+        try:
+            result = function(transaction)
+            require_completion("function", result, may_be_lazy=transaction._is_read_only)
+            transaction._check_reads()
+            request = transaction._finish(discards_writes=False)
+        except Exception as error:
+            request = transaction._finish(discards_writes=True)
+            if is_from_signal_handler(error):
+                raise
+            # The reads of a run can be from different states, so an exception counts only if they were consistent.
+            if conflict := self._find_conflict(request, "", deadline):
+                return None, conflict
+            transaction._check_reads()
+            raise
+        return result, self._find_conflict(request, annotation, deadline)
 
     def _find_conflict(self, request: Message | None, annotation: str, deadline: float) -> QGraphError | None:
         """Commit request, if any. Return the error if one of its conditions has failed."""
@@ -145,9 +166,11 @@ class Client:
         except QGraphError as error:
             if error.failure.get("failedConditions"):
                 return error
-            # A condition is denied once its object has left the credential's range. A write may be denied too.
-            may_be_stale = error.code == "permission_denied" and request["conditions"]
-            if may_be_stale and (not request["operations"] or self._find_conflict({**request, "operations": []}, "", deadline)):
+            if error.code == "permission_denied" and not request["operations"]:  # a condition's object has left the credential's range
+                return error
+            # A server can report these before it checks the conditions, and inconsistent reads can cause them.
+            may_be_stale = error.code in ("permission_denied", "invalid_argument") and request["conditions"] and request["operations"]
+            if may_be_stale and self._find_conflict({**request, "operations": []}, "", deadline):
                 return error
             raise
         return None
@@ -156,43 +179,22 @@ class Client:
         """Repeat request under one idempotency key, so that it commits at most once."""
         if caller_key == "":
             raise ValueError("idempotency_key is empty")
-        key = caller_key or uuid.uuid4().hex
-        request = {**request, "idempotencyKey": key}
-        backoff, timeout_seconds, may_have_committed = Backoff(deadline), 2 * FIRST_TIMEOUT_SECONDS, False
-        is_in_flight = False
-
-        def record_send() -> None:
-            nonlocal is_in_flight
-            is_in_flight = True
-
+        key, delivery = caller_key or uuid.uuid4().hex, Delivery()
         try:
-            while True:
-                start = time.monotonic()
-                try:
-                    return self._transport.send_once(path, request, min(timeout_seconds, deadline - start), record_send)
-                except QGraphError as error:
-                    may_have_committed |= isinstance(error, UnknownOutcomeError)
-                    is_in_flight = False
-                    if not error.is_transient:
-                        raise
-                    backoff.wait_or_raise(error)
-                timeout_seconds = max(timeout_seconds, 2 * (time.monotonic() - start))
-        except Exception as error:  # also one of the token function
-            if is_in_flight:  # a signal handler has raised it, such as for a task's time limit, so resolving must not delay it
-                raise PendingError(key) from error
-            if not may_have_committed:
+            return self._transport.repeat_request(path, {**request, "idempotencyKey": key}, deadline, delivery)
+        except Exception as error:  # also one of the token function, or of a signal handler, which resolving must not delay
+            if not (delivery.is_in_flight or delivery.has_unknown_outcome):
                 raise
             # An earlier request may still be on its way. Resolving cancels the key, which the caller may need for a retry.
-            if caller_key is None and (response := self._resolve_own_key(key, deadline)):
-                if response["committed"]:
-                    return response
-                if isinstance(error, QGraphError):
-                    raise QGraphError(error.code, error.message, error.failure) from None
-                raise
-            raise PendingError(key) from error
+            if caller_key is not None or not isinstance(error, QGraphError):
+                raise PendingError(key) from error
+            response = self._resolve_own_key(key, deadline)
+            if response["committed"]:
+                return response
+            raise QGraphError(error.code, error.message, error.failure) from None
 
-    def _resolve_own_key(self, key: str, deadline: float) -> Message | None:
+    def _resolve_own_key(self, key: str, deadline: float) -> Message:
         try:
             return self._transport.send_until_answered("resolve", {"idempotencyKey": key}, max(deadline, time.monotonic() + 1))
-        except Exception:
-            return None
+        except Exception as error:
+            raise PendingError(key) from error

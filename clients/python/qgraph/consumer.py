@@ -1,11 +1,13 @@
 """A worker of a consumer of the change feed."""
 
 import contextlib
+import os
 import threading
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
+from .callbacks import require_completion
 from .errors import QGraphError
 from .objects import Message, Object, decode_object
 from .transport import Transport
@@ -53,12 +55,15 @@ def run_worker(
             raise
         if response["transactions"]:
             with _hold_lease(transport, {"consumer": request["consumer"], "lease": response["lease"]}):
-                handle_batch([_decode_transaction(message) for message in response["transactions"]])
+                require_completion("handle_batch", handle_batch([_decode_transaction(message) for message in response["transactions"]]))
 
 
 @contextlib.contextmanager
 def _hold_lease(transport: Transport, lease: Message) -> Iterator[None]:
-    """Renew lease while the block runs. Then acknowledge it, or release it if the block has raised an exception."""
+    """Renew lease while the block runs. Then acknowledge it, or release it if the block has raised an exception.
+
+    A process that the block forks does neither, because its parent may still be handling the batch.
+    """
 
     def send_request(verb: str) -> None:
         # If this fails, the lease expires and its batch is delivered again. The next receive reports a lasting cause.
@@ -69,16 +74,19 @@ def _hold_lease(transport: Transport, lease: Message) -> Iterator[None]:
         while not finished.wait(_LEASE_SECONDS / 4):
             send_request("renew")
 
-    finished, verb = threading.Event(), "release"
+    finished, verb, process_id = threading.Event(), "release", os.getpid()
     renewer = threading.Thread(target=renew_until_finished, name="qgraph-lease", daemon=True)
     renewer.start()
     try:
         yield
+        if process_id != os.getpid():
+            raise RuntimeError(f"handle_batch has returned in a forked process, but its batch belongs to process {process_id}")
         verb = "acknowledge"
     finally:
-        finished.set()
-        send_request(verb)
-        renewer.join()
+        if process_id == os.getpid():
+            finished.set()
+            send_request(verb)
+            renewer.join()
 
 
 def _decode_transaction(message: Message) -> CommittedTransaction:

@@ -44,6 +44,14 @@ class UnknownOutcomeError(QGraphError):
     """A request that a server may have received got no definite answer."""
 
 
+class NoResponseError(UnknownOutcomeError):
+    """A request's connection has failed or timed out before the end of the response."""
+
+
+class ConnectError(QGraphError):
+    """No connection to a server could be opened, so the request was not sent."""
+
+
 def parse_error(body: dict[str, Any]) -> QGraphError:
     """Return the exception for the body of an error response."""
     failure: dict[str, Any] = next((detail.get("debug", {}) for detail in body.get("details", [])), {})

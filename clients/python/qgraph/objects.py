@@ -77,6 +77,15 @@ def encode_json(value: Any) -> str:
     return json.dumps(value, ensure_ascii=False, allow_nan=False, separators=(",", ":"))
 
 
+def copy_request(fields: Message) -> Message:
+    """Return fields as they would be sent now, so that the caller's later changes do not affect a repetition.
+
+    It omits each field that is None, because a server would take a start or an end of null for a value.
+    """
+    copied: Message = json.loads(encode_json(fields), object_hook=lambda each: {name: v for name, v in each.items() if v is not None})
+    return copied
+
+
 def decode_object(message: Message) -> Object:
     refs = tuple(Ref(ref["label"], ref["key"]) for ref in message["refs"])
     return Object(message["key"], message["exists"], decode_content("value", message), refs, message["version"])

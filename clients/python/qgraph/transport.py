@@ -1,26 +1,29 @@
 """HTTP requests to the servers of a cluster, with connection reuse, failover and backoff."""
 
+import contextlib
 import http.client
 import json
+import os
 import random
 import selectors
 import socket
 import ssl
 import time
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
 from urllib.parse import SplitResult, urlsplit
 
-from .errors import QGraphError, UnknownOutcomeError, parse_error
+from .callbacks import is_from_signal_handler
+from .errors import ConnectError, NoResponseError, QGraphError, UnknownOutcomeError, parse_error
 from .objects import Message, encode_json
 
-CONNECTION_ERRORS = (OSError, http.client.HTTPException)
 _CONNECT_TIMEOUT_SECONDS = 2.0
 _MAX_SERVER_TIMEOUT_SECONDS = 60.0
 # How much longer than its server a request waits, so that the server's definite answer can arrive.
 _RESPONSE_MARGIN_SECONDS = 1.0
-# A read that takes longer is repeated on the next server, with twice the time, because its server may be paused.
-FIRST_TIMEOUT_SECONDS = 2.0
+# A request that takes longer is repeated on the next server, because its server may be paused.
+_FIRST_TIMEOUT_SECONDS = 2.0
 
 
 class Backoff:
@@ -38,8 +41,19 @@ class Backoff:
         self._limit_seconds = min(2 * self._limit_seconds, 0.5)
 
 
+@dataclass(slots=True)
+class Delivery:
+    """What is known about the sends of one request: whether one awaits its response, and whether one has had no definite answer."""
+
+    is_in_flight: bool = False
+    has_unknown_outcome: bool = False
+
+
 class Transport:
-    """Sends requests to one server until that fails, and then to the next. It is safe for concurrent use."""
+    """Sends requests to one server until that fails, and then to the next.
+
+    It is safe for concurrent use, and in a forked process. It has no lock, which a fork could copy in its locked state.
+    """
 
     def __init__(self, urls: Sequence[str], token: str | Callable[[], str] | None, ssl_context: ssl.SSLContext | None) -> None:
         self._urls = [_parse_url(url, has_credentials=token is not None or ssl_context is not None) for url in urls]
@@ -47,7 +61,8 @@ class Transport:
             raise ValueError("urls is empty, expected at least one, such as http://127.0.0.1:7401")
         self._token = token
         self._ssl_context = ssl_context
-        self._idle_connections: list[deque[http.client.HTTPConnection]] = [deque() for _ in self._urls]
+        # Each has the ID of its process. If two processes shared a socket, they would read each other's responses.
+        self._idle_connections: list[deque[tuple[int, http.client.HTTPConnection]]] = [deque() for _ in self._urls]
         self._server_index = random.randrange(len(self._urls))
 
     def close(self) -> None:
@@ -55,42 +70,48 @@ class Transport:
             while connection := self._take_idle_connection(index):
                 connection.close()
 
-    def send_once(self, path: str, request: Message, timeout_seconds: float, before_send: Callable[[], None] | None = None) -> Message:
-        """Send request at most once. Raise UnknownOutcomeError if it may have taken effect.
-
-        before_send is called once the request is encoded and its connection is open.
-        """
-        index, connection, response = self._start_request(path, request, timeout_seconds, False, before_send)
-        try:
-            message: Message = json.loads(response.read())
-        except (*CONNECTION_ERRORS, ValueError) as cause:
-            raise self._abandon_connection(index, connection, cause) from cause
-        self._idle_connections[index].append(connection)
-        return message
-
     def send_until_answered(self, path: str, request: Message, deadline: float, wait_seconds: float = 0) -> Message:
         """Repeat a request that is safe to repeat. wait_seconds is how long it asks the server to wait."""
-        backoff, timeout_seconds = Backoff(deadline), FIRST_TIMEOUT_SECONDS + wait_seconds
+        try:
+            return self.repeat_request(path, request, deadline, Delivery(), wait_seconds)
+        except UnknownOutcomeError as error:
+            raise QGraphError(error.code, error.message, error.failure) from None
+
+    def repeat_request(self, path: str, request: Message, deadline: float, delivery: Delivery, wait_seconds: float = 0) -> Message:
+        """Send request until it succeeds, fails with an error that is not transient, or deadline passes."""
+        backoff, timeout_seconds, silent_count = Backoff(deadline), _FIRST_TIMEOUT_SECONDS + wait_seconds, 0
         while True:
             start = time.monotonic()
             try:
-                return self.send_once(path, request, min(timeout_seconds, deadline - start))
+                return self._send_once(path, request, min(timeout_seconds, deadline - start), delivery)
             except QGraphError as error:
-                definite_error = QGraphError(error.code, error.message, error.failure)
+                delivery.has_unknown_outcome |= isinstance(error, UnknownOutcomeError)
+                delivery.is_in_flight = False
                 if not error.is_transient:
-                    raise definite_error from None
-                backoff.wait_or_raise(definite_error)
-            timeout_seconds = max(timeout_seconds, 2 * (time.monotonic() - start))
+                    raise
+                # Silence shows that the request needs more time only once every server has been tried.
+                silent_count = silent_count + 1 if isinstance(error, NoResponseError | ConnectError) else 0
+                if silent_count % len(self._urls) == 0:
+                    timeout_seconds = max(timeout_seconds, 2 * (time.monotonic() - start))
+                backoff.wait_or_raise(error)
 
     def open_stream(self, path: str, request: Message, silence_seconds: float) -> http.client.HTTPResponse:
         """Return a response that owns its connection, and whose reads fail after silence_seconds without data."""
-        return self._start_request(path, request, silence_seconds, is_stream=True)[2]
+        return self._start_request(path, request, silence_seconds, True, Delivery())[2]
 
     def select_next_server(self) -> None:
         self._leave_server(self._server_index)
 
+    def _send_once(self, path: str, request: Message, timeout_seconds: float, delivery: Delivery) -> Message:
+        """Send request at most once. Raise UnknownOutcomeError if it may have taken effect."""
+        index, connection, response = self._start_request(path, request, timeout_seconds, False, delivery)
+        with self._close_on_error(index, connection):
+            message: Message = json.loads(response.read())
+        self._idle_connections[index].append((os.getpid(), connection))
+        return message
+
     def _start_request(
-        self, path: str, request: Message, timeout_seconds: float, is_stream: bool, before_send: Callable[[], None] | None = None
+        self, path: str, request: Message, timeout_seconds: float, is_stream: bool, delivery: Delivery
     ) -> tuple[int, http.client.HTTPConnection, http.client.HTTPResponse]:
         body, headers = encode_json(request).encode(), {"Content-Type": "application/json"}
         timeout_seconds = max(0.001, min(timeout_seconds, _MAX_SERVER_TIMEOUT_SECONDS))
@@ -105,30 +126,28 @@ class Transport:
             headers["Authorization"] = "Bearer " + token
         index = self._server_index
         connection = self._acquire_connection(index, timeout_seconds)
-        try:
+        with self._close_on_error(index, connection):
             connection.sock.settimeout(timeout_seconds + _RESPONSE_MARGIN_SECONDS)
-            if before_send:
-                before_send()
+            delivery.is_in_flight = True
             connection.request("POST", f"{self._urls[index].path.rstrip('/')}/v1/{path}", body, headers)
             response = connection.getresponse()
             if response.status == http.HTTPStatus.OK:
                 return index, connection, response
-            error = _parse_error_response(response)
-        except CONNECTION_ERRORS as cause:
-            raise self._abandon_connection(index, connection, cause) from cause
-        except BaseException:  # from a signal handler
-            connection.close()
-            raise
-        self._idle_connections[index].append(connection)
+            error = _parse_error_response(response.status, response.read())
+        self._idle_connections[index].append((os.getpid(), connection))
         if error.is_transient:
             self._leave_server(index)
         raise error
 
     def _take_idle_connection(self, index: int) -> http.client.HTTPConnection | None:
-        try:
-            return self._idle_connections[index].pop()
-        except IndexError:
-            return None
+        while True:
+            try:
+                process_id, connection = self._idle_connections[index].pop()
+            except IndexError:
+                return None
+            if process_id == os.getpid():
+                return connection
+            connection.close()  # only this process's descriptor; it sends nothing, also with TLS
 
     def _acquire_connection(self, index: int, timeout_seconds: float) -> http.client.HTTPConnection:
         while connection := self._take_idle_connection(index):
@@ -141,21 +160,33 @@ class Transport:
         else:
             connection = http.client.HTTPConnection(url.netloc, timeout=timeout_seconds)
         try:
-            connection.connect()
-        except OSError as cause:
-            connection.close()
-            self._leave_server(index)
-            raise QGraphError("unavailable", f"cannot connect to {url.geturl()}: {cause}") from cause
+            with self._close_on_error(index, connection):
+                connection.connect()
+        except NoResponseError as error:
+            raise ConnectError("unavailable", f"cannot connect to {url.geturl()}: {error.__cause__}") from error.__cause__
         return connection
 
-    def _abandon_connection(self, index: int, connection: http.client.HTTPConnection, cause: Exception) -> QGraphError:
-        connection.close()
-        self._leave_server(index)
-        return UnknownOutcomeError("unavailable", f"no complete response from {self._urls[index].geturl()}: {cause!r}")
+    @contextlib.contextmanager
+    def _close_on_error(self, index: int, connection: http.client.HTTPConnection) -> Iterator[None]:
+        """Close connection if the block raises an exception. If the connection has failed, raise NoResponseError instead."""
+        try:
+            yield
+        except BaseException as cause:
+            connection.close()
+            if not is_connection_error(cause):
+                raise
+            self._leave_server(index)
+            raise NoResponseError("unavailable", f"no complete response from {self._urls[index].geturl()}: {cause!r}") from cause
 
     def _leave_server(self, index: int) -> None:
         if self._server_index == index:  # concurrent failures of one server advance once
             self._server_index = (index + 1) % len(self._urls)
+
+
+def is_connection_error(error: BaseException) -> bool:
+    """Report whether error is that of a failed connection, or of a truncated response."""
+    is_possible = isinstance(error, OSError | http.client.HTTPException | json.JSONDecodeError | UnicodeDecodeError)
+    return is_possible and not is_from_signal_handler(error)
 
 
 def _is_readable(connection: socket.socket) -> bool:
@@ -173,10 +204,9 @@ def _parse_url(text: str, has_credentials: bool) -> SplitResult:
     return url
 
 
-def _parse_error_response(response: http.client.HTTPResponse) -> QGraphError:
-    body = response.read()
+def _parse_error_response(status: int, body: bytes) -> QGraphError:
     try:
         return parse_error(json.loads(body))
     except (ValueError, KeyError, AttributeError):  # a proxy's own response
-        code = "unavailable" if response.status >= 500 or response.status in (408, 429) else "internal"
-        return UnknownOutcomeError(code, f"HTTP status {response.status}: {body[:200]!r}")
+        code = "unavailable" if status >= 500 or status in (408, 429) else "internal"
+        return UnknownOutcomeError(code, f"HTTP status {status}: {body[:200]!r}")

@@ -1,13 +1,15 @@
 """Watches that continue across the failure of a server."""
 
+import contextlib
 import json
+import os
 import time
-from collections.abc import Generator, Iterator
+from collections.abc import Generator
 from dataclasses import dataclass
 
 from .errors import QGraphError, parse_error
 from .objects import Message, Object, Totals, decode_object, decode_totals
-from .transport import CONNECTION_ERRORS, Backoff, Transport
+from .transport import Backoff, Transport, is_connection_error
 
 _SILENCE_SECONDS = 25  # servers send a heartbeat every 10 s
 
@@ -16,7 +18,7 @@ _SILENCE_SECONDS = 25  # servers send a heartbeat every 10 s
 class Frame:
     """The changes of whole transactions.
 
-    If is_initial, it has every watched object, and replaces all earlier frames. That recurs after a failover.
+    If is_initial, it has every watched object, and replaces all earlier frames. That recurs after a failover, a token's expiry or a fork.
     members lists a live query's keys if they have changed, and removed those that have left. totals is set for a count or a sum.
     """
 
@@ -31,18 +33,23 @@ class Frame:
 def generate_frames(transport: Transport, request: Message, timeout_seconds: float) -> Generator[Frame, None, None]:
     backoff = None
     while True:
+        has_frame = False
         try:
-            for frame in _read_stream(transport, request):
-                backoff = None
-                yield frame
+            with contextlib.closing(_read_stream(transport, request)) as frames:
+                for frame in frames:
+                    backoff, has_frame = None, True
+                    yield frame
         except QGraphError as error:
-            if not error.is_transient:
+            # A stream ends with a denial when its token expires. The next one has the current token, or reports a lasting denial.
+            if not (error.is_transient or (has_frame and error.code == "permission_denied")):
                 raise
             backoff = backoff or Backoff(time.monotonic() + timeout_seconds)
             backoff.wait_or_raise(error)
 
 
-def _read_stream(transport: Transport, request: Message) -> Iterator[Frame]:
+def _read_stream(transport: Transport, request: Message) -> Generator[Frame, None, None]:
+    """Yield the frames of one stream. Return if a forked process resumes this, because the stream belongs to its parent."""
+    process_id = os.getpid()
     with transport.open_stream("watch", request, _SILENCE_SECONDS) as response:
         error = QGraphError("unavailable", "the server has ended the watch")
         try:
@@ -54,7 +61,11 @@ def _read_stream(transport: Transport, request: Message) -> Iterator[Frame]:
                     error = parse_error(message["error"])
                     break
                 yield _decode_frame(message)
-        except CONNECTION_ERRORS as cause:
+                if process_id != os.getpid():
+                    return
+        except Exception as cause:
+            if not is_connection_error(cause):
+                raise
             error = QGraphError("unavailable", f"the watch's connection has failed: {cause!r}")
     transport.select_next_server()
     raise error

@@ -1,17 +1,22 @@
 """Runs against the cluster that test/languages starts."""
 
 import contextlib
+import functools
 import http.client
 import http.server
+import multiprocessing
 import os
 import pathlib
 import queue
 import re
 import signal
+import socket
 import threading
 import unittest
-from concurrent.futures import ThreadPoolExecutor
+import warnings
+from concurrent.futures import Future, ThreadPoolExecutor
 from decimal import Decimal
+from unittest import mock
 from urllib.parse import urlsplit
 
 import qgraph
@@ -62,6 +67,26 @@ class ProxyHandler(http.server.BaseHTTPRequestHandler):
 
     def log_message(self, *_):
         pass
+
+
+def fork_process():
+    with warnings.catch_warnings(action="ignore", category=DeprecationWarning):  # about forks of a process with threads
+        return os.fork()
+
+
+def run_in_child(function):
+    """Run function in a forked process, and return its result or its exception."""
+    receiver, sender = multiprocessing.Pipe(duplex=False)
+    with receiver, sender:
+        if not (process_id := fork_process()):
+            try:
+                sender.send(function())
+            except Exception as error:
+                sender.send(error)
+            finally:
+                os._exit(0)
+        os.waitpid(process_id, 0)
+        return receiver.recv()
 
 
 class ClientTest(unittest.TestCase):
@@ -212,26 +237,175 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(self.get_json(self.key), 1)
         self.assertIsNone(self.client.resolve("never sent"))
 
+    def interrupt_with(self, error):
+        """Return a function that makes a signal handler raise error in the main thread."""
+
+        def raise_error(error, *_):
+            raise error
+
+        self.addCleanup(signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, functools.partial(raise_error, error)))
+        return lambda: signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+
     def test_exception_of_a_signal_handler_is_no_definite_failure(self):
-        is_handled = threading.Event()
+        for error in RuntimeError("time limit"), TimeoutError("time limit"), ConnectionResetError(104, "reset"):
+            is_handled, interrupt = threading.Event(), self.interrupt_with(error)
+            with FaultyProxy(lambda i=interrupt, h=is_handled: (i(), h.wait())) as proxy, qgraph.Client(proxy.url) as client:
+                try:
+                    with self.assertRaises(qgraph.PendingError) as caught:
+                        client.update(lambda tx: tx.put_json(self.key, 1))
+                finally:
+                    is_handled.set()
+            self.assertIs(caught.exception.__cause__, error)
+            self.assertEqual(forward_request(*proxy.withheld_requests[0])[0], 200)
+            self.assertEqual(self.client.resolve(caught.exception.idempotency_key), b"")
 
-        def raise_error(*_):
-            raise RuntimeError("the task has exceeded its time limit")
+    def test_exception_of_a_signal_handler_causes_no_rerun(self):
+        interrupt, runs = self.interrupt_with(TimeoutError("time limit")), []
 
-        def send_signal():
-            signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
-            is_handled.wait()
+        def read_inconsistently(tx):
+            runs.append(tx.get_many([self.key]))
+            if len(runs) == 1:
+                self.put_json(self.key, 1)
+                tx.get_counter(self.key, "kg")
+                interrupt()
 
-        self.addCleanup(signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, raise_error))
-        with FaultyProxy(send_signal) as proxy, qgraph.Client(proxy.url) as client:
-            try:
-                with self.assertRaises(qgraph.PendingError) as caught:
-                    client.update(lambda tx: tx.put_json(self.key, 1))
-            finally:
-                is_handled.set()
-        self.assertIsInstance(caught.exception.__cause__, RuntimeError)
-        self.assertEqual(forward_request(*proxy.withheld_requests[0])[0], 200)
-        self.assertEqual(self.client.resolve(caught.exception.idempotency_key), b"")
+        self.assertRaises(TimeoutError, self.client.view, read_inconsistently)
+
+    def test_forked_process_has_its_own_connections(self):
+        def get_local_address():
+            connection_type = http.client.HTTPConnection
+            with mock.patch.object(connection_type, "request", autospec=True, side_effect=connection_type.request) as request:
+                client.update(self.increment_value)
+            return request.call_args.args[0].sock.getsockname()
+
+        self.put_json(self.key, 0)
+        with qgraph.Client(URLS[0], timeout=60) as client:
+            parent_address = get_local_address()
+            child_address = run_in_child(get_local_address)
+            self.assertIsInstance(child_address, tuple)
+            self.assertNotEqual(child_address, parent_address)
+            self.assertEqual(client.update(self.increment_value), 3)
+
+    def test_forked_process_cannot_use_a_transaction_of_its_parent(self):
+        for use in lambda tx: tx.get_many([self.key]), lambda tx: tx.put(self.key, ""):
+            self.assertIsInstance(self.client.update(lambda tx, use=use: run_in_child(lambda: use(tx))), RuntimeError)
+
+    def test_forked_process_takes_no_frame_of_its_parent(self):
+        with contextlib.closing(self.client.watch(keys=[self.key])) as frames:
+            next(frames)
+            self.put_json(self.key, 1)
+            child_frame = run_in_child(lambda: next(frames))
+            self.assertEqual((child_frame.is_initial, child_frame.objects[0].value), (True, b"1"))
+            self.assertEqual(next(frames).objects[0].value, b"1")
+
+    def test_forked_process_acknowledges_no_batch_of_its_parent(self):
+        self.client.send_request("consumers/create", {"name": "forking", "prefixes": [self.key]})
+        self.put_json(self.key, 1)
+        parent_id, stop, exit_statuses = os.getpid(), threading.Event(), []
+
+        def fail_after_child(_):
+            stop.set()
+            if child_id := fork_process():
+                exit_statuses.append(os.waitstatus_to_exitcode(os.waitpid(child_id, 0)[1]))
+                raise ZeroDivisionError
+
+        raised_type = None
+        try:
+            self.client.consume("forking", fail_after_child, stop=stop)
+        except Exception as error:
+            raised_type = type(error)
+        if os.getpid() != parent_id:
+            os._exit(0 if raised_type is RuntimeError else 1)
+        self.assertEqual((raised_type, exit_statuses), (ZeroDivisionError, [0]))
+        self.assertEqual(self.receive_keys("forking"), [self.key])
+
+    def receive_keys(self, consumer):
+        keys, stop = [], threading.Event()
+        self.client.consume(consumer, lambda batch: (keys.extend(each.changes[0].key for each in batch), stop.set()), stop=stop)
+        return keys
+
+    def test_function_that_defers_its_work_is_refused(self):
+        async def run_coroutine(_):
+            pass
+
+        async def run_async_generator(_):
+            yield
+
+        def run_generator(_):
+            yield
+
+        self.client.send_request("consumers/create", {"name": "deferring", "prefixes": [self.key]})
+        self.put_json(self.key, 1)
+        for function in run_coroutine, run_async_generator, run_generator, lambda _: map(print, []), lambda _: Future():
+            self.assertRaises(TypeError, self.client.update, lambda tx, function=function: (tx.delete(self.key), function(tx))[1])
+            stop = threading.Event()
+            self.assertRaises(TypeError, self.client.consume, "deferring", lambda batch, f=function, s=stop: s.set() or f(batch), stop=stop)
+        self.assertRaises(TypeError, self.client.view, run_coroutine)
+        self.assertEqual((self.get_json(self.key), self.receive_keys("deferring")), (1, [self.key]))
+
+    def test_query_is_validated_as_it_was_sent(self):
+        self.client.send_request("createindex", {"name": "slots", "prefix": self.key, "fields": ["slot"]})
+        reads = {
+            "query": lambda tx, slot: len(tx.query(index="slots", equal=slot).keys),
+            "count": lambda tx, slot: tx.count(index="slots", equal=slot),
+            "sum": lambda tx, slot: tx.sum("slot", index="slots", equal=slot).count,
+        }
+        for name, count_bookings in reads.items():
+
+            def count_with_reused_list(tx, name=name, count_bookings=count_bookings):
+                slot = [name]
+                count = count_bookings(tx, slot)
+                slot[0] = "empty"
+                count_bookings(tx, slot)
+                if count == 0:
+                    self.put_json(self.key + name, {"slot": name})
+                return count
+
+            self.assertEqual(self.client.view(count_with_reused_list), 1, name)
+
+    def test_none_is_no_bound(self):
+        self.client.send_request("createindex", {"name": "due", "prefix": self.key, "fields": ["due"]})
+        for name, due in ("/undated", None), ("/early", 1), ("/late", 3):
+            self.put_json(self.key + name, {"due": due})
+        for start, end, name, due in (2, None, "/late", 3), (None, 2, "/early", 1):
+            query = {"index": "due", "start": start, "end": end}
+            results = self.client.view(lambda tx, query=query: (tx.query(**query).keys, tx.count(**query), tx.sum("due", **query).sum))
+            self.assertEqual(results, ([self.key + name], 1, due))
+            with contextlib.closing(self.client.watch(query=query)) as frames:
+                self.assertEqual(next(frames).members, [self.key + name])
+        self.assertRaises(TypeError, self.client.update, lambda tx: tx.add(self.key + "/late", "kg", None))
+        self.assertRaises(TypeError, self.client.view, lambda tx: tx.traverse([self.key], depth=None))
+
+    def test_query_without_a_limit_returns_all_results(self):
+        keys = [f"{self.key}/{index:05}" for index in range(10_002)]
+        for start in range(0, len(keys), 2000):
+            self.client.update(lambda tx, start=start: [tx.put(key, "") for key in keys[start : start + 2000]])
+        page = self.client.view(lambda tx: tx.query(prefix=self.key))
+        self.assertTrue((page.keys, [each.key for each in page.objects], page.cursor) == (keys, keys, ""), len(page.keys))
+        page = self.client.view(lambda tx: tx.query(prefix=self.key, keys_only=True, limit=10_001))
+        self.assertEqual(self.client.view(lambda tx: tx.query(prefix=self.key, cursor=page.cursor)).keys, keys[-1:])
+
+    def test_argument_error_from_inconsistent_reads_causes_a_rerun(self):
+        pointer = self.key + "/pointer"
+        for use in lambda tx, key: tx.get_many([key]), lambda tx, key: tx.add(self.key, "kg", 0 if key else 2**63):
+            self.client.update(lambda tx: (tx.put(self.key, "has pointer"), tx.put(pointer, "target")))
+
+            def follow_pointer(tx, use=use):
+                if has_pointer := bool(tx.get(self.key).value):
+                    self.client.update(lambda other: (other.put(self.key, ""), other.put(pointer, "")))
+                    use(tx, tx.get(pointer).value.decode())
+                return has_pointer
+
+            self.assertFalse(self.client.update(follow_pointer))
+
+    def test_silent_servers_do_not_lengthen_the_timeout(self):
+        with socket.create_server(("127.0.0.1", 0)) as first, socket.create_server(("127.0.0.1", 0)) as second:
+            urls = [f"http://127.0.0.1:{silent.getsockname()[1]}" for silent in (first, second)]
+            with mock.patch("random.randrange", return_value=0), qgraph.Client([*urls, URLS[0]], timeout=60) as client:
+                client.update(lambda tx: tx.put_json(self.key, 1))
+            for silent in first, second:
+                with silent.accept()[0] as connection:
+                    self.assertIn(b"Connect-Timeout-Ms: 2000\r\n", connection.recv(4096))
 
     def test_failover(self):
         with FaultyProxy() as stopped:

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import ssl
+import subprocess
 import unittest
 
 import qgraph
@@ -39,6 +40,35 @@ class RangeRightTest(unittest.TestCase):
                 return keys
 
             self.assertEqual(self.dispatcher.update(list_shipments), ["shipment/2"], next_step)
+
+    def test_object_that_leaves_the_range_and_returns_is_not_denied(self):
+        def read_listed_shipments(tx):
+            page = tx.query(index="board", equal=["leeds"], keys_only=True)
+            self.assertEqual(page.objects, [])
+            if runs:
+                return len(tx.get_many(page.keys))
+            runs.append(self.put_shipment("shipment/1", "york"))
+            try:
+                return tx.get_many(page.keys)
+            finally:
+                self.put_shipment("shipment/1", "leeds")
+
+        runs = []
+        self.assertEqual(self.dispatcher.view(read_listed_shipments), 2)
+        with self.assertRaises(qgraph.QGraphError) as caught:
+            self.dispatcher.view(lambda tx: tx.get_many([*tx.query(index="board", equal=["leeds"], keys_only=True).keys, "shipment/9"]))
+        self.assertEqual(caught.exception.code, "permission_denied")
+
+    def test_watch_continues_with_a_new_token(self):
+        def issue_token():
+            command = [os.environ["QGRAPH"], "certs", "token", "report", "--read", "shipment/", "--lifetime", "4s"]
+            return subprocess.check_output([*command, "--dir", os.path.dirname(os.environ["QGRAPH_TLS_CA"])], text=True).strip()
+
+        with connect(issue_token) as client, contextlib.closing(client.watch(keys=["shipment/1"])) as frames:
+            self.assertEqual([next(frames).is_initial, next(frames).is_initial], [True, True])
+        with self.assertRaises(qgraph.QGraphError) as caught:
+            next(self.dispatcher.watch(keys=["secret"]))
+        self.assertEqual(caught.exception.code, "permission_denied")
 
     def test_consistent_denial_is_raised_without_a_rerun(self):
         def ignore_denial(tx):

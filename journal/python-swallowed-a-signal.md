@@ -1,0 +1,20 @@
+# Python swallowed a signal handler's exception
+
+## How it showed
+
+A model-run test limited a task's time with a SIGALRM handler that raises `TimeoutError`. The client took that for a failed connection, and repeated the commit.
+
+## Cause
+
+It caught every `OSError`. It also dropped a handler's exception if the run's reads had a conflict, or if resolving found an earlier request committed.
+
+## Fix
+
+A handler is recognised in the traceback: it is called with the interrupted frame as an argument. Its exception causes no retry, no rerun and no resolving. Comparing the elapsed time with the socket's timeout was not
+chosen, because it covers one type, and only inside a request.
+
+`socket.create_connection` itself drops an `OSError` while a host name has further addresses to try. That remains.
+
+## Test
+
+The two `test_exception_of_a_signal_handler_*`.
