@@ -5,9 +5,11 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	qgraphv1 "github.com/dalmoor-freight/qgraph/api/v1"
 )
@@ -18,22 +20,90 @@ var httpErrorNames = map[connect.Code]string{
 }
 
 func newHTTPInterpreter(url string) interpreter {
-	client := qgraphv1.NewGraphServiceClient(http.DefaultClient, url, connect.WithProtoJSON())
-	return interpreter{name: "http", run: func(t *testing.T, request transaction) result {
-		send := sendCommit
-		if request.IsReadOnly {
-			send = sendRead
+	return newAPIInterpreter("http", http.DefaultClient, url, connect.WithProtoJSON())
+}
+
+// newAPIInterpreter sends a program's reads, and then its writes with a condition for each read. It starts again if one fails.
+func newAPIInterpreter(name string, httpClient *http.Client, url string, protocol connect.ClientOption) interpreter {
+	return interpreter{name: name, run: func(t *testing.T, program transaction) result {
+		for {
+			var conditions []*qgraphv1.Condition
+			client := qgraphv1.NewGraphServiceClient(httpClient, url, protocol, connect.WithInterceptors(recordConditions(&conditions)))
+			actual, err := sendSteps(t.Context(), client, program, &conditions)
+			if err == nil {
+				return actual
+			} else if !strings.Contains(err.Error(), "condition failed") {
+				return result{Error: cmp.Or(httpErrorNames[connect.CodeOf(err)], err.Error())}
+			}
 		}
-		actual, err := send(t.Context(), client, request)
-		if err != nil {
-			return result{Error: cmp.Or(httpErrorNames[connect.CodeOf(err)], err.Error())}
-		}
-		return actual
 	}}
 }
 
-func sendRead(ctx context.Context, client qgraphv1.GraphServiceClient, request transaction) (result, error) {
-	switch s := request.Steps[0]; s.Kind {
+// recordConditions appends the conditions that docs/http-api.md prescribes for each read.
+func recordConditions(conditions *[]*qgraphv1.Condition) connect.UnaryInterceptorFunc {
+	return func(next connect.UnaryFunc) connect.UnaryFunc {
+		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+			response, err := next(ctx, request)
+			if err == nil {
+				*conditions = append(*conditions, listConditions(proto.Clone(request.Any().(proto.Message)), response.Any())...)
+			}
+			return response, err
+		}
+	}
+}
+
+func listConditions(request proto.Message, response any) (conditions []*qgraphv1.Condition) {
+	var objects []*qgraphv1.Object
+	switch read := response.(type) {
+	case *qgraphv1.GetResponse:
+		objects = read.Objects
+		for _, counter := range read.Counters {
+			test := &qgraphv1.Condition_Counter{Counter: &qgraphv1.CounterCondition{Name: counter.Counter, Value: counter.Value}}
+			conditions = append(conditions, &qgraphv1.Condition{Key: counter.Key, Test: test})
+		}
+	case *qgraphv1.TraverseResponse:
+		objects = read.Objects
+	case *qgraphv1.ScanResponse:
+		scan := &qgraphv1.ScanCondition{Request: request.(*qgraphv1.ScanRequest), Version: read.Version}
+		return []*qgraphv1.Condition{{Test: &qgraphv1.Condition_Scan{Scan: scan}}}
+	case *qgraphv1.QueryResponse:
+		page := &qgraphv1.QueryCondition{Request: request.(*qgraphv1.QueryRequest), Expected: &qgraphv1.QueryCondition_Version{Version: read.Version}}
+		return []*qgraphv1.Condition{{Test: &qgraphv1.Condition_Query{Query: page}}}
+	case *qgraphv1.CountResponse:
+		count := &qgraphv1.QueryCondition{Request: request.(*qgraphv1.QueryRequest), Expected: &qgraphv1.QueryCondition_Count{Count: read.Count}}
+		return []*qgraphv1.Condition{{Test: &qgraphv1.Condition_Query{Query: count}}}
+	}
+	for _, found := range objects {
+		conditions = append(conditions, &qgraphv1.Condition{Key: found.Key, Test: &qgraphv1.Condition_Version{Version: found.Version}})
+	}
+	return conditions
+}
+
+func sendSteps(
+	ctx context.Context, client qgraphv1.GraphServiceClient, program transaction, conditions *[]*qgraphv1.Condition,
+) (actual result, err error) {
+	commit := &qgraphv1.CommitRequest{IdempotencyKey: program.IdempotencyKey}
+	for _, s := range program.Steps {
+		if operation := buildOperation(s); operation.Kind != nil {
+			commit.Operations, actual.Outputs = append(commit.Operations, operation), append(actual.Outputs, output{})
+			continue
+		}
+		read, err := sendRead(ctx, client, s)
+		if err != nil || read.Error != "" {
+			return read, err
+		}
+		actual.Outputs = append(actual.Outputs, read.Outputs...)
+	}
+	commit.Conditions = *conditions
+	response, err := client.Commit(ctx, commit)
+	if response.GetDuplicate() {
+		return result{IsReplayed: true}, nil
+	}
+	return actual, err
+}
+
+func sendRead(ctx context.Context, client qgraphv1.GraphServiceClient, s step) (result, error) {
+	switch s.Kind {
 	case "get":
 		response, err := client.Get(ctx, &qgraphv1.GetRequest{Keys: []string{s.Key}})
 		if err == nil && !response.Objects[0].Exists {
@@ -51,6 +121,13 @@ func sendRead(ctx context.Context, client qgraphv1.GraphServiceClient, request t
 		return result{Outputs: []output{{Counter: fmt.Sprint(response.Counters[0].Value)}}}, nil
 	case "scan":
 		return convertResponse(client.Scan(ctx, &qgraphv1.ScanRequest{Prefix: s.Key, After: s.After, Limit: uint32(s.Limit)}))
+	case "scanTwoPages":
+		first, err := client.Scan(ctx, &qgraphv1.ScanRequest{Prefix: s.Key, Limit: uint32(s.Limit)})
+		var second *qgraphv1.ScanResponse
+		if first.GetNextAfter() != "" {
+			second, err = client.Scan(ctx, &qgraphv1.ScanRequest{Prefix: s.Key, After: first.NextAfter, Limit: uint32(s.Limit)})
+		}
+		return convertResponse(&qgraphv1.ScanResponse{Objects: append(first.GetObjects(), second.GetObjects()...)}, err)
 	case "query", "count":
 		return sendQuery(ctx, client, s)
 	default:
@@ -72,18 +149,7 @@ func convertResponse(response interface{ GetObjects() []*qgraphv1.Object }, err 
 	return result{Outputs: []output{converted}}, err
 }
 
-func sendCommit(ctx context.Context, client qgraphv1.GraphServiceClient, request transaction) (result, error) {
-	commit := &qgraphv1.CommitRequest{IdempotencyKey: request.IdempotencyKey}
-	for _, s := range request.Steps {
-		commit.Operations = append(commit.Operations, buildOperation(s))
-	}
-	response, err := client.Commit(ctx, commit)
-	if response.GetDuplicate() {
-		return result{IsReplayed: true}, nil
-	}
-	return result{Outputs: make([]output, len(request.Steps))}, err
-}
-
+// buildOperation returns an operation without a kind for a read.
 func buildOperation(s step) *qgraphv1.Operation {
 	var refs []*qgraphv1.Ref
 	for _, ref := range s.Refs {

@@ -1,16 +1,17 @@
-// Package interfaces runs the same seeded random programs through the Go client, the TypeScript client
-// and the HTTP API on a real cluster, and compares their results, errors and final states.
+// Package interfaces runs the same seeded random programs through the Go, TypeScript and Python clients
+// and the HTTP API on a real cluster, also behind proxies, and compares their results, errors and final states.
 package interfaces
 
 import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
 
-	"github.com/dalmoor-freight/qgraph"
+	qgraphv1 "github.com/dalmoor-freight/qgraph/api/v1"
 	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
 	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
 )
@@ -26,6 +27,7 @@ const transactionsPerProgram = 20
 type interpreter struct {
 	name      string
 	isLibrary bool
+	isPython  bool // it has neither scans nor idempotency keys, and repeats a commit whose response is lost
 	run       func(*testing.T, transaction) result
 	// runConcurrently is nil unless isLibrary.
 	runConcurrently func(*testing.T, []transaction) []result
@@ -35,10 +37,7 @@ func TestMain(m *testing.M) { clustertest.Main(m) }
 
 func TestInterfacesAgree(t *testing.T) {
 	local := clustertest.Start(t, devcluster.Config{ServerCount: 3, FaultTolerance: 1, ShardCount: 8})
-	for name, field := range map[string]string{"referrers": "*:ref", "next": "next:ref"} {
-		definition := qgraph.Index{Name: name, Prefix: indexedPrefix, Fields: []string{field}}
-		requireNoError(t, connectClient(t, local.GetAddresses()).CreateIndex(t.Context(), definition))
-	}
+	createIndexes(t, qgraphv1.NewGraphServiceClient(http.DefaultClient, local.GetURL(0)))
 	goClient := startGoInterpreter(t, local.GetAddresses())
 	interpreters := []interpreter{goClient, newHTTPInterpreter(local.GetURL(0))}
 	if *usesTypeScript { // a TypeScript interpreter runs one transaction at a time, so each subtest has its own
@@ -48,6 +47,13 @@ func TestInterfacesAgree(t *testing.T) {
 	}
 	for _, subject := range interpreters {
 		runSeeds(t, subject.name, func(t *testing.T, seed uint64) { compareWithModel(t, seed, subject) })
+	}
+}
+
+func createIndexes(t *testing.T, client qgraphv1.GraphServiceClient) {
+	for name, field := range map[string]string{"referrers": "*:ref", "next": "next:ref"} {
+		_, err := client.CreateIndex(t.Context(), &qgraphv1.CreateIndexRequest{Name: name, Prefix: indexedPrefix, Fields: []string{field}})
+		requireNoError(t, err)
 	}
 }
 
@@ -81,22 +87,31 @@ func formatNamespace(t *testing.T, seed uint64) string {
 func compareWithModel(t *testing.T, seed uint64, subject interpreter) {
 	store := newModel()
 	for _, request := range newGenerator(seed, formatNamespace(t, seed)).drawRequests(transactionsPerProgram) {
+		if subject.isPython {
+			if request.IdempotencyKey = ""; request.Steps[0].Kind == "scan" {
+				continue
+			}
+		}
 		expected := store.applyRequest(request)
 		if subject.isLibrary && expected.hasHiddenFailure {
 			continue // a failed request has not changed the model
 		}
-		if !subject.isLibrary && slices.Contains(expected.errorNames, "too_large") {
-			expected.errorNames = append(expected.errorNames, "invalid") // the API has one code for both
-		}
-		actual := subject.run(t, request)
-		if request.IsReadOnly && actual.Error == "" {
-			actual.Error = actual.Outputs[0].Error
-		}
-		if len(expected.errorNames) == 0 {
-			requireEqualJSON(t, request, encodeJSON(actual), encodeJSON(expected.result))
-		} else if !slices.Contains(expected.errorNames, actual.Error) {
-			t.Fatalf("%s\nhas the error %q, expected one of %q", encodeJSON(request), actual.Error, expected.errorNames)
-		}
+		requireExpectedResult(t, subject, request, subject.run(t, request), expected)
+	}
+}
+
+func requireExpectedResult(t *testing.T, subject interpreter, request transaction, actual result, expected expectation) {
+	t.Helper()
+	if !subject.isLibrary && slices.Contains(expected.errorNames, "too_large") {
+		expected.errorNames = append(expected.errorNames, "invalid") // the API has one code for both
+	}
+	if request.IsReadOnly && actual.Error == "" {
+		actual.Error = actual.Outputs[0].Error
+	}
+	if len(expected.errorNames) == 0 {
+		requireEqualJSON(t, request, encodeJSON(actual), encodeJSON(expected.result))
+	} else if !slices.Contains(expected.errorNames, actual.Error) {
+		t.Fatalf("%s\nhas the error %q, expected one of %q", encodeJSON(request), actual.Error, expected.errorNames)
 	}
 }
 

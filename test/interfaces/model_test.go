@@ -101,6 +101,8 @@ func (m *model) applyStep(s step) output {
 	case "scan":
 		isExcluded := func(key string) bool { return !strings.HasPrefix(key, s.Key) || key <= s.After }
 		return m.readObjects(slices.DeleteFunc(slices.Sorted(maps.Keys(m.objects)), isExcluded), s.Limit)
+	case "scanTwoPages":
+		return m.applyStep(step{Kind: "scan", Key: s.Key, Limit: 2 * s.Limit})
 	case "query", "count":
 		return m.applyQuery(s)
 	case "traverse":

@@ -8,11 +8,16 @@ import (
 	"testing"
 )
 
-// startNodeScript runs a script that answers each JSON line with another. It needs the client's dependencies and its
-// build output.
+// startNodeScript is startScript for a script that needs the client's dependencies and its build output.
 func startNodeScript(t *testing.T, path, url string) (exchange func(t *testing.T, request, response any)) {
 	command := exec.Command("node", "--import", "tsx", path, url)
-	command.Dir, command.Stderr = "../../clients/typescript", os.Stderr
+	command.Dir = "../../clients/typescript"
+	return startScript(t, command)
+}
+
+// startScript runs a command that answers each JSON line with another.
+func startScript(t *testing.T, command *exec.Cmd) (exchange func(t *testing.T, request, response any)) {
+	command.Stderr = os.Stderr
 	input, err := command.StdinPipe()
 	requireNoError(t, err)
 	lines, err := command.StdoutPipe()

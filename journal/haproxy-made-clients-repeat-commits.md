@@ -1,0 +1,27 @@
+# Behind HAProxy, one commit applied twice
+
+## How it showed
+
+A model-run test sent gRPC commits without idempotency keys through `deploy/haproxy.cfg`, and killed servers. 24 to 38 commits per run applied twice, and each returned OK. `curl --http2` repeated its POST too.
+
+## Cause
+
+If a server's connection dies before the response, HAProxy asks the client to repeat the request: it resets an HTTP/2 stream with `REFUSED_STREAM`, and silently closes a reused HTTP/1.1 connection. It answers 502 only to
+the first request of an HTTP/1.1 connection. A maintainer describes this as intended in haproxy/haproxy issue 3414.
+
+## Options
+
+| option | result |
+|---|---|
+| `http-reuse never` on the servers' side | The finder still saw 29 doubled commits. The rule is about the client's connection. |
+| TCP mode | Not tried. It ends per-request balancing, and browsers and curl repeat a request whose reused connection closes. |
+| Refuse commits without a key | Not tried. It breaks documented programs. |
+| An inner frontend, with one HTTP/1.1 connection per write | Chosen. It answers 502, which the outer one passes on. |
+
+The inner connection is an abstract Unix socket that is named after the configuration's path, so two proxies on one host do not share it. Reads and watches bypass it, and connections to the servers are still reused.
+
+No configuration covers a browser or curl whose connection to the proxy itself breaks. That needs an idempotency key, as the documents say.
+
+## Test
+
+`TestCommitBehindAProxyAppliesOnceIfItsServerDies`: both proxies, four protocols, and a death before the header, after it, and within the body.
