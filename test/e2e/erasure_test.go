@@ -49,24 +49,12 @@ func TestDeletedValuesLeaveEveryFile(t *testing.T) {
 	requireNoError(t, local.Kill(2)) // it erases once it has caught up
 	requireNoError(t, client.Update(newStepContext(t), func(tx *qgraph.Tx) error { return errors.Join(tx.Delete("deleted"), tx.Put("overwritten", nil)) }))
 	requireNoError(t, local.Restart(2))
-	waitForErasure := func(isExempt func(path string) bool) {
-		t.Helper()
-		waitUntil(t, func() error {
-			paths := slices.Concat(findFilesWith(local.GetDirectory(), deleted), findFilesWith(local.GetDirectory(), overwritten))
-			if paths = slices.DeleteFunc(paths, isExempt); len(paths) > 0 {
-				return fmt.Errorf("old values are still in %v", paths)
-			}
-			return nil
-		})
-	}
-	// An index entry may have been the first or last key of a table, which a manifest keeps until the second restart.
-	waitForErasure(func(path string) bool { return strings.Contains(filepath.Base(path), "MANIFEST-") })
-	for range 2 {
-		applyToServers(t, local.Kill, 0, 1, 2)
-		applyToServers(t, local.Restart, 0, 1, 2)
-		requireNoError(t, local.WaitUntilReady(newStepContext(t)))
-	}
-	waitForErasure(func(string) bool { return false })
+	waitUntil(t, func() error {
+		if paths := slices.Concat(findFilesWith(local.GetDirectory(), deleted), findFilesWith(local.GetDirectory(), overwritten)); len(paths) > 0 {
+			return fmt.Errorf("old values are still in %v", paths)
+		}
+		return nil
+	})
 	expectText(t, expectSuccess(t, "get", "kept", formatAddressFlag(local)), kept)
 	expectText(t, expectSuccess(t, "verify", formatAddressFlag(local)), "checked 1 indexes, with 2 entries: 0 differ")
 }

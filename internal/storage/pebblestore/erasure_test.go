@@ -49,3 +49,23 @@ func TestRewriteDropsAValueThatASnapshotKeptInTheLastLevel(t *testing.T) {
 	}
 	requireSuccess(t, store.Close())
 }
+
+func TestSecondRewriteDropsADeletedKeyFromTheManifests(t *testing.T) {
+	for _, itemCount := range []int{0, 20_000} {
+		options, secret := newOptions(vfs.NewMem()), []byte(rand.Text())
+		store, key := openStore(t, options), append(formatKey(7), secret...)
+		requireSuccess(t, store.Write(newFilledBatch(itemCount, 1, 1000)))
+		requireSuccess(t, store.Write(&storage.Batch{Mutations: []storage.Mutation{{Key: key, Value: []byte("value")}}}))
+		if !isInAnyFile(options, secret) {
+			t.Fatal("no file has the key")
+		}
+		requireSuccess(t, store.Write(&storage.Batch{Mutations: []storage.Mutation{{Key: key}}}))
+		for range 2 {
+			requireSuccess(t, store.RewriteTables(t.Context(), func(int) {}))
+		}
+		requireSuccess(t, store.Close()) // waits for the deletion of obsolete files
+		if isInAnyFile(options, secret) {
+			t.Errorf("beside %d items, a file still has the deleted key", itemCount)
+		}
+	}
+}

@@ -116,8 +116,11 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 		LBaseMaxBytes:         1 << 30,
 		// The second compaction starts only when the first falls behind.
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
-		MaxOpenFiles:               options.MaxOpenFiles,
-		Logger:                     s.failure,
+		// A manifest has the first and last key of every table since its start, so RewriteTables must replace it too. With
+		// this, Pebble starts another once the edits have named as many tables as the store has.
+		MaxManifestFileSize: 1,
+		MaxOpenFiles:        options.MaxOpenFiles,
+		Logger:              s.failure,
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { _ = s.classifyReadError(err) },
 			// The default ends the process. The operation's own error has the same information.
