@@ -147,6 +147,11 @@ func (s *asOfFlags) openBackup(command *cobra.Command, location string) (*os.Fil
 	if err != nil {
 		return nil, err
 	}
+	if !s.checksOnly && s.selectorText != feedcursor.Latest {
+		if err := replay.ApplyLaterRights(command.Context()); err != nil { // damage may be the reason for an earlier state
+			progress.Report(fmt.Sprintf("warning: the archive's latest state is unreadable, so repeat the later revocations and changes of roles: %v", err))
+		}
+	}
 	return replay.WriteTemporaryBackup(command.Context())
 }
 

@@ -12,13 +12,15 @@ import (
 )
 
 // A Writer shows its lag as that of a consumer. The name of a file of consumerDirectory has that consumer's random ID, so the
-// consumer belongs to the archive, wherever that is mounted or moved.
+// consumer belongs to the archive, and not to its path.
 
 // publishInterval is the longest time between two attempts to store the consumer.
 const publishInterval = 2 * time.Second
 
 // GetConsumerName returns the name of the Writer's consumer, once Run has started.
-func (w *Writer) GetConsumerName() string { return "backup-" + w.consumerFile.after }
+func (w *Writer) GetConsumerName() string { return w.consumerFile.getConsumerName() }
+
+func (f file) getConsumerName() string { return "backup-" + f.after }
 
 // loadConsumerFile sets w.consumerFile, and creates it in a new archive. Of two concurrent creations, the first name counts.
 func (w *Writer) loadConsumerFile(ctx context.Context, present cut) error {

@@ -59,14 +59,29 @@ func TestDirectoriesWithOneAbsolutePathHaveSeparateConsumers(t *testing.T) {
 		directory := t.TempDir()
 		requireNoError(t, os.Symlink(directory, path))
 		name := startWriter(t, connected, openArchive(t, path)).GetConsumerName()
-		if other := startWriter(t, connected, openArchive(t, directory)).GetConsumerName(); other != name {
-			t.Errorf("one archive has the consumers %s and %s", name, other)
+		if other := startWriter(t, connected, openArchive(t, path)).GetConsumerName(); other != name {
+			t.Errorf("a restart has changed the consumer from %s to %s", name, other)
 		}
 		names[name] = true
+		moved := startWriter(t, connected, openArchive(t, directory))
+		if consumers, err := moved.feed.ListConsumers(t.Context()); err != nil || len(consumers) != len(names) {
+			t.Errorf("%d archives have the consumers %v, with the error %v", len(names), consumers, err)
+		}
 		requireNoError(t, os.Remove(path))
 	}
 	if len(names) != 2 {
 		t.Errorf("two directories have the consumers %v", names)
+	}
+}
+
+func TestCopyOfAnArchiveHasItsOwnConsumer(t *testing.T) {
+	original, copyDirectory := newDirectoryWriter(t), t.TempDir()
+	writeFullBackup(t, original)
+	requireNoError(t, os.CopyFS(copyDirectory, os.DirFS(original.Archive.Store.GetLocation())))
+	copied := startWriter(t, original.Session, openArchive(t, copyDirectory))
+	original.publishPosition(t.Context())
+	if consumers, err := copied.feed.ListConsumers(t.Context()); err != nil || len(consumers) != 2 {
+		t.Errorf("an archive and its copy have the consumers %v, with the error %v", consumers, err)
 	}
 }
 

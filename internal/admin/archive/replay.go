@@ -26,6 +26,8 @@ type Replay struct {
 	MemoryBytes int
 	Progress    backup.Progress
 
+	laterRights *laterRights // see ApplyLaterRights
+
 	// readChunks sets these.
 	summary     *wire.BackupSummary
 	deployments []*wire.FunctionDeployment // only a full backup of version 1 has any
@@ -158,8 +160,13 @@ func (r *Replay) WriteBackup(ctx context.Context, output io.Writer) error {
 		if err := r.omitVersion1Consumer(objects); err != nil {
 			return nil, err
 		}
-		return file.PrepareObjects(objects)
+		return file.PrepareObjects(r.omitChangedRoles(objects))
 	})
+	if err == nil && r.laterRights != nil {
+		for batch := range slices.Chunk(r.laterRights.revocations, revocationsPerBlock) {
+			err = errors.Join(err, file.WriteObjects(batch))
+		}
+	}
 	if err == nil && r.full.isVersion1 && !r.cluster.hasVersion3 {
 		err = r.readVersion1Functions(ctx)
 	}

@@ -30,7 +30,7 @@ func (w *Writer) enforceRetention(ctx context.Context) (nextExpiry <-chan time.T
 
 // deleteAbandonedUploads deletes the partial files that a crashed Writer has left before oldest.
 func (a *Archive) deleteAbandonedUploads(ctx context.Context, oldest time.Time) error {
-	for _, directory := range []string{fullDirectory, functionsDirectory, changesDirectory, recipientsDirectory, checksumsDirectory, consumerDirectory} {
+	for _, directory := range []string{fullDirectory, functionsDirectory, changesDirectory, recipientsDirectory, checksumsDirectory, locationDirectory, consumerDirectory} {
 		for _, suffix := range []string{formatSuffix, version1Suffix} {
 			if err := a.Store.DeleteUnfinished(ctx, directory, "_"+suffix, oldest); err != nil {
 				return err

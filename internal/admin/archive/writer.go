@@ -143,6 +143,9 @@ func (w *Writer) start(ctx context.Context) (lastFull file, _ error) {
 			lastFull = file{}
 		}
 	}
+	if err := w.recordLocation(ctx, present); err != nil {
+		return lastFull, fmt.Errorf("record the location of the archive: %w", err)
+	}
 	if err := w.loadConsumerFile(ctx, present); err != nil {
 		return lastFull, fmt.Errorf("store the name of the consumer in the archive: %w", err)
 	}

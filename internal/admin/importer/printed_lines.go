@@ -2,6 +2,7 @@ package importer
 
 import (
 	"errors"
+	"strings"
 
 	"github.com/tidwall/gjson"
 )
@@ -30,4 +31,12 @@ func isPrintedLine(object gjson.Result) bool {
 	default:
 		return value.Type == gjson.Number && object.Get("counter").Type == gjson.String
 	}
+}
+
+var errExistsField = errors.New("the field exists is the row's only data, so it may mark a deletion; " +
+	"pass --delete-field exists=false if so, or else --type exists=boolean")
+
+// hasOnlyExistsField reports a row that resembles {"key": KEY, "exists": false}, which is a deletion only in exactly that form.
+func (r *reader) hasOnlyExistsField(parsed *row) bool {
+	return parsed.dataCount == 1 && strings.EqualFold(parsed.lastDataName, `"exists"`) && r.keyName == "key" && r.findField("exists").convert == nil
 }

@@ -20,3 +20,13 @@ func TestPrintedChangesAndVersionsDoNotBecomeValues(t *testing.T) {
 	expectRows(t, `{"key":"a","deleted":true,"name":"b"}`, Options{}, `a={"deleted":true,"name":"b"}`)
 	expectRows(t, `{"key":"a","version":2}`, Options{}, `a={"version":2}`)
 }
+
+func TestExistsFieldIsNoDataUnlessItHasAType(t *testing.T) {
+	const refusal, table = "...--delete-field exists=false...", "key,value,exists\na,,false\nb,blue,true\n"
+	expectRows(t, table, Options{}, "line 2: "+refusal, "line 3: "+refusal)
+	expectRows(t, table, Options{DeleteField: "exists=false"}, "a=(deleted)", "b=blue")
+	expectRows(t, "key,exists\na,false\n", Options{Types: []string{"exists=boolean"}}, `a={"exists":false}`)
+	for _, line := range []string{`{"key":"a","exists":false,"counters":{}}`, `{"Key":"a","Exists":false}`, `{"key":"a","exists":true,"value":"blue"}`} {
+		expectRows(t, line, Options{}, "line 1: "+refusal)
+	}
+}

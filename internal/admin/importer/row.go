@@ -171,6 +171,8 @@ func (r *reader) completeRow(parsed *row) error {
 	}
 	if parsed.Key = r.options.KeyPrefix + parsed.Key; parsed.IsDeleted {
 		parsed.Object = bulk.Object{Key: parsed.Key, IsDeleted: true}
+	} else if r.hasOnlyExistsField(parsed) {
+		return errExistsField
 	} else if err := r.buildValue(parsed); err != nil {
 		return err
 	}

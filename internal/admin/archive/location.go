@@ -1,0 +1,41 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+)
+
+// A copy of an archive has the original's consumer ID, so each would hide the other's lag. So the name of a file of
+// locationDirectory has a hash of the location at which the archive was last written.
+const locationDirectory = "location"
+
+// recordLocation deletes the consumer and its ID if the archive has been moved or copied. The Writer of an original
+// creates that consumer again.
+func (w *Writer) recordLocation(ctx context.Context, present cut) error {
+	current := file{directory: locationDirectory, cut: present, after: fmt.Sprintf("%016x", keyspace.HashKey(w.Archive.Store.GetLocation()))}
+	records, err := w.Archive.listFiles(ctx, locationDirectory, "")
+	if err != nil || len(records) > 0 && records[len(records)-1].after == current.after {
+		return err
+	}
+	if len(records) > 0 {
+		if err := w.deleteConsumers(ctx); err != nil {
+			return err
+		}
+		w.Report("the archive has been moved or copied, so it gets a new consumer")
+	}
+	return w.Archive.putEmpty(ctx, current)
+}
+
+func (w *Writer) deleteConsumers(ctx context.Context) error {
+	files, err := w.Archive.listFiles(ctx, consumerDirectory, "")
+	for i := 0; err == nil && i < len(files); i++ {
+		if err = w.feed.DeleteConsumer(ctx, files[i].getConsumerName()); err == nil || errors.Is(err, txn.ErrNotFound) {
+			err = w.Archive.Store.Delete(ctx, files[i].getName())
+		}
+	}
+	return err
+}
