@@ -222,6 +222,10 @@ func TestFlippedBitIsRepairedFromPeers(t *testing.T) {
 				waitForValue(t, faultTarget, "data/wal/*.wal", data.buildValue(0))
 			}
 			requireSuccess(t, servers.Terminate(1))
+			if test.name == "manifest" { // only the last one is in use
+				paths, _ := filepath.Glob(filepath.Join(faultTarget.DataDirectory, test.pattern))
+				test.pattern = "data/store/" + filepath.Base(paths[len(paths)-1])
+			}
 			path, content := findFile(t, faultTarget, test.pattern)
 			content[len(bytes.TrimRight(content, "\x00"))/2] ^= 0x10
 			requireSuccess(t, errors.Join(os.WriteFile(path, content, 0o600), servers.Restart(1)))
