@@ -20,12 +20,12 @@ type Object struct {
 	provisional *txn.ProvisionalVersion //nolint:unused // package txn reads and writes it
 }
 
-// Version returns a number that grows with each committed write of the key. It is 0 for an absent
+// Version returns a number that grows with each committed write of the key, also across a promotion. It is 0 for an absent
 // object, and for one that the reading transaction has written. For a hot object, a first call after the
 // transaction has ended also returns 0 if the version is unknown, because the reply to the commit was lost.
 func (o Object) Version() uint64 { return txn.Reinterpret[txn.Object](o).Version() }
 
-// Clock returns the vector clock of the transaction that wrote this version.
+// Clock returns the vector clock of the transaction that wrote this version in this cluster. Clocks of two clusters are unrelated.
 func (o Object) Clock() Clock { return txn.Reinterpret[Clock](txn.Reinterpret[txn.Object](o).Clock()) }
 
 // Ref is a labelled reference to another object, which need not exist.

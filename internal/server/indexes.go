@@ -60,6 +60,7 @@ func (s *Server) handleIndexRequest(ctx context.Context, principal *auth.Princip
 		response.Indexes, err = indexbuilder.HandleRequest(ctx, connected.Engine, uint32(len(layout.Shards)), layout.ClusterVersion, request)
 	}
 	if err == nil {
+		response.Indexes.ClusterId = layout.ClusterId
 		response.Indexes.Indexes = slices.DeleteFunc(response.Indexes.Indexes, func(status *wire.IndexStatus) bool {
 			return !principal.CanRead(status.Definition.Prefix)
 		})

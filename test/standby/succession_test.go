@@ -265,6 +265,19 @@ func TestPageCursorContinuesAfterASwitch(t *testing.T) {
 	}
 }
 
+func TestWaitForAnIndexEndsInAnotherCluster(t *testing.T) {
+	north, south := startSites(t)
+	ctx, definition := newStepContext(t), &wire.IndexDefinition{Name: "rank", Fields: []string{"rank"}}
+	created, err := connectSession(t, north).Engine.ChangeIndex(ctx, &wire.IndexRequest{Create: definition})
+	requireNoError(t, err)
+	moved := connectSession(t, south).Engine
+	_, err = moved.CreateIndex(ctx, &wire.IndexDefinition{Name: "other", Fields: []string{"other"}}, nil) // it gets the same ID
+	requireNoError(t, err)
+	if status, err := moved.AwaitIndex(ctx, definition, created, nil); !errors.Is(err, qgraph.ErrUnavailable) {
+		t.Errorf("got %v and %v, expected %v", status, err, qgraph.ErrUnavailable)
+	}
+}
+
 func TestLagIgnoresTheJumpOfAPromotion(t *testing.T) {
 	north, south, _ := startPair(t)
 	north.expectSuccess("changes", "consumer", "create", "stopped", "--prefix=key")

@@ -3,6 +3,7 @@ import { drawDelayMs } from "./deadline.js";
 import { hasCode, QGraphError, UniqueViolationError } from "./errors.js";
 import { checkText, limits } from "./keyspace.js";
 import { Requester } from "./requester.js";
+import { newClusterChangedError } from "./router.js";
 import * as wire from "./wire.js";
 
 /** An index on the objects whose keys start with `prefix`. Every writer maintains it, in the transaction that changes the object. */
@@ -79,6 +80,7 @@ async function sendChange(requester: Requester, change: IndexRequest): Promise<w
     });
     if (!response.isOutdated) return response;
     if (requester.failoverCount === 0) continue;
+    checkSameCluster(previous, response);
     // An earlier copy may have applied, and another client may have undone it. A new request would apply it twice.
     const name = change.drop ?? change.create?.name;
     const [previousId, id] = [findIndexId(previous, name), findIndexId(response, name)];
@@ -98,6 +100,11 @@ async function checkCreation({ router, deadline }: Requester, name: string | und
   throw new QGraphError("invalid", `index ${JSON.stringify(name)} needs cluster version 3; finish the upgrade of every server first`);
 }
 
+/** Throws if the client has moved between two responses, because an ID of an index is valid in one cluster. */
+function checkSameCluster({ clusterId: expected }: wire.IndexResponse, { clusterId: actual }: wire.IndexResponse): void {
+  if (expected !== 0n && actual !== 0n && actual !== expected) throw markUnknownOutcome(newClusterChangedError(expected, actual), true);
+}
+
 /** Returns `error` itself if it shows that no copy of a creation or drop can take effect. */
 export function markUnknownOutcome(error: unknown, isRepeated: boolean, subject = "index"): unknown {
   const finalCodes = isRepeated ? fencingCodes : [...fencingCodes, "permission_denied", "overloaded"];
@@ -112,14 +119,15 @@ function findIndexId({ indexes }: wire.IndexResponse, name: string | undefined):
 }
 
 /** Returns the first status of the index of response that is not in `state`, or undefined once the index is gone. */
-async function pollIndex(requester: Requester, { id, indexes }: wire.IndexResponse, state: wire.IndexState): Promise<wire.IndexStatus | undefined> {
-  for (let pollCount = 0; ; pollCount++) {
-    const status = indexes.find((listed) => listed.id === id);
+async function pollIndex(requester: Requester, response: wire.IndexResponse, state: wire.IndexState): Promise<wire.IndexStatus | undefined> {
+  for (let listed = response, pollCount = 0; ; pollCount++) {
+    checkSameCluster(response, listed);
+    const status = listed.indexes.find(({ id }) => id === response.id);
     if (status?.state !== state) return status;
     await requester.deadline.sleep(drawDelayMs(pollBackoff, pollCount >> 2));
     try {
       // A requester that has used up its outage limit sends nothing more.
-      indexes = (await sendRequest(new Requester(requester.router, requester.deadline, requester.budget), {})).indexes;
+      listed = await sendRequest(new Requester(requester.router, requester.deadline, requester.budget), {});
     } catch (error) {
       if (!hasCode(error, "unavailable", "overloaded")) throw error;
     }

@@ -417,3 +417,13 @@ test("the session moves to the server that its server advises", async (context) 
   await client.view((tx) => tx.get("truck"));
   await waitUntil(() => sessionServerUrl?.includes(advised.address) === true);
 });
+
+test("the wait for an index does not take that with the same ID in another cluster for it", async (context) => {
+  let requestCount = 0;
+  const answerIndexes: Answer = () => {
+    const [clusterId, name, state] = ++requestCount <= 2 ? [1n, "rank", wire.IndexState.BUILDING] : [2n, "other", wire.IndexState.READY];
+    return { indexes: create(wire.IndexResponseSchema, { id: 1n, clusterId, indexes: [{ id: 1n, definition: { name }, state }] }) };
+  };
+  const client = await connect(context, (await startServer(context, () => answerIndexes)).address);
+  await assert.rejects(client.createIndex({ name: "rank", fields: ["rank"] }), { code: "unavailable" });
+});

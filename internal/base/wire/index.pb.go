@@ -1345,6 +1345,7 @@ type IndexResponse struct {
 	IsOutdated     bool                   `protobuf:"varint,4,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`             // the request had no effect, because of its expected_change_count
 	IsRedundant    bool                   `protobuf:"varint,5,opt,name=is_redundant,json=isRedundant,proto3" json:"is_redundant,omitempty"`          // the same, but the index that it is to create exists; is_outdated is then not set
 	ClusterVersion uint32                 `protobuf:"varint,6,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"` // 0 from a binary below version 4
+	ClusterId      uint64                 `protobuf:"fixed64,30,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`              // from binary version 4; the ID of an index is valid only there
 	Schemas        *SchemaResponse        `protobuf:"bytes,20,opt,name=schemas,proto3" json:"schemas,omitempty"`                                     // instead of all else
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1418,6 +1419,13 @@ func (x *IndexResponse) GetIsRedundant() bool {
 func (x *IndexResponse) GetClusterVersion() uint32 {
 	if x != nil {
 		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *IndexResponse) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
 	}
 	return 0
 }
@@ -1671,7 +1679,7 @@ const file_qgraph_wire_v1_index_proto_rawDesc = "" +
 	"\x05_dropB\x0f\n" +
 	"\r_pause_expiryB\x10\n" +
 	"\x0e_resume_expiryB\x18\n" +
-	"\x16_expected_change_count\"\xa0\x02\n" +
+	"\x16_expected_change_count\"\xbf\x02\n" +
 	"\rIndexResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
 	"\aindexes\x18\x02 \x03(\v2\x1b.qgraph.wire.v1.IndexStatusR\aindexes\x12!\n" +
@@ -1679,7 +1687,9 @@ const file_qgraph_wire_v1_index_proto_rawDesc = "" +
 	"\vis_outdated\x18\x04 \x01(\bR\n" +
 	"isOutdated\x12!\n" +
 	"\fis_redundant\x18\x05 \x01(\bR\visRedundant\x12'\n" +
-	"\x0fcluster_version\x18\x06 \x01(\rR\x0eclusterVersion\x128\n" +
+	"\x0fcluster_version\x18\x06 \x01(\rR\x0eclusterVersion\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x1e \x01(\x06R\tclusterId\x128\n" +
 	"\aschemas\x18\x14 \x01(\v2\x1e.qgraph.wire.v1.SchemaResponseR\aschemas\"\xb7\x03\n" +
 	"\vIndexStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +

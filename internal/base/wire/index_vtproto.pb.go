@@ -462,6 +462,7 @@ func (m *IndexResponse) CloneVT() *IndexResponse {
 	r.IsOutdated = m.IsOutdated
 	r.IsRedundant = m.IsRedundant
 	r.ClusterVersion = m.ClusterVersion
+	r.ClusterId = m.ClusterId
 	r.Schemas = m.Schemas.CloneVT()
 	if rhs := m.Indexes; rhs != nil {
 		tmpContainer := make([]*IndexStatus, len(rhs))
@@ -1719,6 +1720,14 @@ func (m *IndexResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClusterId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf1
+	}
 	if m.Schemas != nil {
 		size, err := m.Schemas.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2402,6 +2411,9 @@ func (m *IndexResponse) SizeVT() (n int) {
 	if m.Schemas != nil {
 		l = m.Schemas.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ClusterId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5672,6 +5684,16 @@ func (m *IndexResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterId", wireType)
+			}
+			m.ClusterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

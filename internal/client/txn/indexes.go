@@ -98,10 +98,12 @@ func (e *Engine) ChangeIndex(ctx context.Context, request *wire.IndexRequest) (*
 			return new(wire.IndexResponse), nil
 		case !response.GetIsOutdated():
 			return response, err
+		case isRepeated && checkSameCluster(listed, response) != nil:
+			return nil, newLostResponseError(request)
 		case isRepeated:
 			// An earlier copy may have applied, and another client may have undone it. A new request would apply it twice.
 			if id := findIndexID(listed, name); request.Drop != nil && id != findIndexID(response, name) {
-				return &wire.IndexResponse{Id: id, Indexes: response.Indexes, ChangeCount: response.ChangeCount}, nil
+				return &wire.IndexResponse{Id: id, Indexes: response.Indexes, ChangeCount: response.ChangeCount, ClusterId: response.ClusterId}, nil
 			} else if request.Drop == nil && (request.Create == nil || request.Replaces || findIndexID(response, name) == 0) {
 				return nil, newLostResponseError(request)
 			}
@@ -134,6 +136,14 @@ func isFinalIndexError(err error, isRepeated bool) bool {
 	}
 	isRefused := errors.Is(err, ErrPermissionDenied) || errors.Is(err, ErrOverloaded) || errors.Is(err, ErrUnavailable)
 	return isRefused && !isRepeated && !errors.Is(err, errOutageLimit)
+}
+
+// checkSameCluster fails if the client has moved between two responses, because the ID of an index is valid in one cluster.
+func checkSameCluster(first, second *wire.IndexResponse) error {
+	if first.ClusterId == 0 || second.ClusterId == 0 || first.ClusterId == second.ClusterId {
+		return nil
+	}
+	return NewClusterChangedError(first.ClusterId, second.ClusterId)
 }
 
 // findIndexID returns 0 unless response lists an index with name that is not being dropped.
@@ -221,8 +231,11 @@ func (e *Engine) pollIndex(ctx context.Context, response *wire.IndexResponse, ke
 		if err := e.backOff(ctx, indexPollBackoff, pollCount/4); err != nil {
 			return nil, err
 		}
-		if listed, err := e.ListIndexes(ctx); err == nil {
-			statuses = listed
+		if listed, err := e.FetchIndexes(ctx); err == nil {
+			if err := checkSameCluster(response, listed); err != nil {
+				return nil, err
+			}
+			statuses = listed.Indexes
 		} else if !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrOverloaded) {
 			return nil, err
 		}
