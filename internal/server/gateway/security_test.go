@@ -171,7 +171,7 @@ func (c securedCluster) testWireRequests(t *testing.T, user caller) {
 		{Operation: &wire.Request_Validate{Validate: &wire.ValidateRequest{Parts: staleRead}}},
 		{Operation: &wire.Request_Validate{Validate: &wire.ValidateRequest{Parts: []*wire.Part{{Shard: shard, Ranges: []*wire.RangeRead{{Start: "own/"}}}}}}},
 		{Operation: &wire.Request_Scan{Scan: &wire.ScanRequest{Shard: shard, Start: "own/"}}},
-		{Operation: &wire.Request_Traverse{Traverse: &wire.TraverseRequest{Keys: []string{"own/1"}, Depth: 2, Limit: 10}}},
+		{Operation: &wire.Request_Traverse{Traverse: &wire.TraverseRequest{Keys: []string{secretKey}, Depth: 2, Limit: 10}}},
 		{Operation: &wire.Request_Read{Read: &wire.ReadRequest{Keys: []string{keyspace.SystemPrefix + "idempotency/bob/k"}}}},
 		{Operation: &wire.Request_Admin{Admin: &wire.AdminRequest{GetLayout: true}}},
 		{Operation: &wire.Request_Admin{Admin: &wire.AdminRequest{Forget: "s2"}}},
@@ -180,6 +180,11 @@ func (c securedCluster) testWireRequests(t *testing.T, user caller) {
 		if refused, _ := errors.AsType[*transport.RefusedError](err); refused == nil || refused.Failure.Code != wire.Code_CODE_PERMISSION_DENIED || len(refused.Failure.Items) > 0 {
 			t.Errorf("%v: got %v and %v, expected a bare denial", request, response, err)
 		}
+	}
+	traverse := &wire.Request_Traverse{Traverse: &wire.TraverseRequest{Keys: []string{"own/1"}, Depth: 2, Limit: 10}}
+	response, err := conn.Call(t.Context(), address, &wire.Request{Operation: traverse})
+	if err != nil || !response.Truncated || response.IsAtomic || len(response.Items) != 1 || response.Items[0].Key != "own/1" {
+		t.Errorf("a traversal towards %q gave %v and %v, expected only its root, truncated", secretKey, response, err)
 	}
 }
 
