@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/standby"
+	"github.com/dalmoor-freight/qgraph/internal/base/cmdline"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/session"
 	"github.com/dalmoor-freight/qgraph/internal/client/status"
@@ -21,8 +22,8 @@ func newPromoteCommand() (*cobra.Command, func(*clusterOperation, context.Contex
 			"For a standby this is a planned switch, which loses nothing, and makes the primary its standby. With\n" +
 			"--accept-loss it does not need the primary, and fences that as soon as it answers. If the command is\n" +
 			"interrupted, run it again, or cancel the switch by running it on the paused primary.\n" +
-			"A restored cluster does not fence the source of its backup: first make sure that the source's servers stay\n" +
-			"down. That cannot be undone, so do not promote the cluster of a drill.",
+			"A restored cluster fences the source of its backup as soon as that answers, so do not promote the cluster\n" +
+			"of a drill. If the source serves now, the command fails unless it has --accept-loss.",
 		Args: cobra.NoArgs,
 	}
 	var options standby.PromotionOptions
@@ -35,16 +36,21 @@ func newPromoteCommand() (*cobra.Command, func(*clusterOperation, context.Contex
 		} else if standby.HasRole(current.Layout) {
 			return o.promoteStandby(ctx, options)
 		}
-		return o.promoteRestoredCluster(ctx, current.Layout)
+		return o.promoteRestoredCluster(ctx, current.Layout, options.AcceptsLoss)
 	}
 }
 
-func (o *clusterOperation) promoteRestoredCluster(ctx context.Context, layout *wire.Layout) error {
-	response, _, err := o.sendRequest(ctx, &wire.AdminRequest{Promote: &wire.Promotion{RestoreId: layout.GetRestore().GetId()}})
+func (o *clusterOperation) promoteRestoredCluster(ctx context.Context, layout *wire.Layout, acceptsLoss bool) error {
+	response, _, err := o.sendRequest(ctx, &wire.AdminRequest{Promote: &wire.Promotion{RestoreId: layout.GetRestore().GetId(), AcceptsLoss: acceptsLoss}})
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(o.output, "cluster %016x now replaces cluster %016x\n", response.Layout.ClusterId, response.Layout.AncestorClusterIds[0])
+	layout = response.Layout
+	if len(layout.ClusterRole.GetSuccession().GetFormer().GetAddresses()) == 0 {
+		_, _ = fmt.Fprintf(o.progress, "warning: the backup or a server is of an earlier release, so nothing fences cluster %016x; keep its servers down, and then run `%s`\n",
+			layout.AncestorClusterIds[0], cmdline.Format(o.addresses, "standby", "forget"))
+	}
+	_, err = fmt.Fprintf(o.output, "cluster %016x now replaces cluster %016x\n", layout.ClusterId, layout.AncestorClusterIds[0])
 	return err
 }
 

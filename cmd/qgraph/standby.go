@@ -96,6 +96,9 @@ func newStandbyLostCommand(connection *connectionFlags) (*cobra.Command, func(*c
 		if err != nil {
 			return err
 		}
+		if p.options.After = cmp.Or(p.options.After, succession.LastCursor); p.options.After == "" {
+			return fmt.Errorf("cluster %016x was no standby of cluster %016x, and so has no cursor of it; add --after earliest, or a cursor", target.ID, succession.Former.Id)
+		}
 		former := *connection
 		former.addresses = succession.Former.Addresses
 		client, err := former.connect(session.WithMaintenance(command.Context(), succession.Former.Id))
@@ -103,7 +106,7 @@ func newStandbyLostCommand(connection *connectionFlags) (*cobra.Command, func(*c
 			return err
 		}
 		defer client.Close()
-		p.options.After, p.output = cmp.Or(p.options.After, succession.LastCursor), command.OutOrStdout()
+		p.output = command.OutOrStdout()
 		return p.printFeed(command.Context(), client)
 	}
 }

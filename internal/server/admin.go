@@ -64,6 +64,10 @@ func (s *Server) handleAdminRequest(ctx context.Context, request *wire.AdminRequ
 		return response, s.functions.HandleRequest(ctx, request, response)
 	case request.ForgetProposal != nil:
 		return response, s.handleForgetProposal(request.ForgetProposal, response)
+	case request.Promote != nil:
+		var failure *wire.Failure
+		response.Layout, failure = s.promoteRestoredCluster(ctx, request)
+		return response, failure
 	case controller.IsMembershipRequest(request):
 		var failure *wire.Failure
 		if response.Layout, failure = s.changeMembership(ctx, request); failure == outdatedChange {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -89,11 +91,17 @@ type fencer struct {
 	former                  *wire.RemoteCluster
 	fence                   *wire.RemoteCluster
 	isConfirmed, isInFlight []atomic.Bool // parallel to former.Addresses
+
+	mutex  sync.Mutex
+	rivals map[uint64]*wire.RemoteCluster // by ID: those that the replies have named
 }
 
 func newFencer(server *Server, former, fence *wire.RemoteCluster) *fencer {
 	count := len(former.Addresses)
-	return &fencer{server: server, former: former, fence: fence, isConfirmed: make([]atomic.Bool, count), isInFlight: make([]atomic.Bool, count)}
+	return &fencer{
+		server: server, former: former, fence: fence, rivals: map[uint64]*wire.RemoteCluster{},
+		isConfirmed: make([]atomic.Bool, count), isInFlight: make([]atomic.Bool, count),
+	}
 }
 
 // startRequests ends the fencing once every quorum of the former primary has a server that has saved the fence.
@@ -113,34 +121,49 @@ func (f *fencer) startRequests(ctx context.Context, requests *sync.WaitGroup) {
 			f.isInFlight[index].Store(false)
 		})
 	}
-	if unconfirmedCount <= f.former.FaultTolerance {
-		ctx, cancel := context.WithTimeout(ctx, fenceTimeout)
-		defer cancel()
-		if f.server.controller.Load().ConfirmFence(ctx, f.former.Id, f.fence.Term) == nil {
-			f.server.logger.Info("the former primary has saved the fence", "cluster", fmt.Sprintf("%016x", f.former.Id), "term", f.fence.Term)
-		}
+	// The backup of an earlier release has no addresses of its cluster.
+	if len(f.former.Addresses) > 0 && unconfirmedCount <= f.former.FaultTolerance && f.recordFencing(ctx, f.former.Id, nil) == nil {
+		f.server.logger.Info("the former primary has saved the fence", "cluster", fmt.Sprintf("%016x", f.former.Id), "term", f.fence.Term)
 	}
+}
+
+// recordFencing repeats the rivals of earlier calls, which a concurrent change of the role may have overwritten.
+func (f *fencer) recordFencing(ctx context.Context, fencedID uint64, rivals []*wire.RemoteCluster) error {
+	ctx, cancel := context.WithTimeout(ctx, fenceTimeout)
+	defer cancel()
+	f.mutex.Lock()
+	for _, rival := range rivals {
+		f.rivals[rival.Id] = rival
+	}
+	rivals = slices.Collect(maps.Values(f.rivals))
+	f.mutex.Unlock()
+	return f.server.controller.Load().RecordFencing(ctx, f.fence.Term, fencedID, rivals)
 }
 
 // sendFence reports whether the server at address has saved the fence, or belongs to another cluster.
 func (f *fencer) sendFence(ctx context.Context, address string) bool {
+	layout, err := f.server.callRemoteCluster(ctx, f.former.Id, address, &wire.AdminRequest{Fence: f.fence})
+	if err != nil || layout == nil {
+		return err == nil || errors.Is(err, transport.ErrWrongCluster)
+	}
+	return f.yieldToRival(ctx, layout) && f.recordFencing(ctx, 0, layout.ListRivals()) == nil
+}
+
+// callRemoteCluster returns the layout in the response of the server at address, which must be in the cluster with clusterID.
+func (s *Server) callRemoteCluster(ctx context.Context, clusterID uint64, address string, request *wire.AdminRequest) (*wire.Layout, error) {
 	ctx, cancel := context.WithTimeout(ctx, fenceTimeout)
 	defer cancel()
-	options := f.server.getPeerOptions()
-	options.ClusterID = f.former.Id
-	response, err := transport.CallAdmin(ctx, address, "", options, &wire.AdminRequest{Fence: f.fence})
-	if err != nil {
-		return errors.Is(err, transport.ErrWrongCluster)
-	}
-	return f.yieldToRival(ctx, response.Layout)
+	options := s.getPeerOptions()
+	options.ClusterID = clusterID
+	response, err := transport.CallAdmin(ctx, address, "", options, request)
+	return response.GetLayout(), err
 }
 
 // yieldToRival fences this cluster if the former primary's layout shows another promotion whose term is not lower (R3).
 // It reports false if that fails.
 func (f *fencer) yieldToRival(ctx context.Context, layout *wire.Layout) bool {
-	if layout == nil {
-		return true
-	}
+	ctx, cancel := context.WithTimeout(ctx, fenceTimeout)
+	defer cancel()
 	rival := wire.SelectHigherFence(layout.DescribeAsRemote(), layout.Fence).CloneVT()
 	if rival.Id == f.fence.Id || rival.Term < f.fence.Term {
 		return true
@@ -158,6 +181,6 @@ func (s *Server) saveFence(ctx context.Context, fence *wire.RemoteCluster) *wire
 	if !layout.HasVersion(wire.Version3) {
 		return wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "server %s has no cluster of version %d", s.config.Name, wire.Version3)
 	}
-	layout.Fence = wire.SelectHigherFence(layout.Fence, fence)
+	layout.Fence = layout.MergeFence(fence)
 	return s.mergeLayoutDurably(ctx, layout)
 }

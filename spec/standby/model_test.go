@@ -2,10 +2,13 @@ package standby
 
 import (
 	"errors"
+	"flag"
 	"testing"
 
 	"github.com/dalmoor-freight/qgraph/spec/history/explore"
 )
+
+var rivalPromotionCount = flag.Uint("promotions", 3, "the number of promotions in TestOneOfThreeClustersServesInTheEnd")
 
 func TestRulesHold(t *testing.T) {
 	stateCount, err := explore.CheckModel(&model{NoMutation})
@@ -24,6 +27,7 @@ func TestMutationsAreDetected(t *testing.T) {
 		"R2/FenceIgnoresChangeCount": {FenceIgnoresChangeCount, []error{ErrLoss, ErrDivergence, ErrTwoServing}},
 		"R2/PromotionWithoutBarrier": {PromotionWithoutBarrier, []error{ErrLoss}},
 		"R2/PromotionIgnoresPairing": {PromotionIgnoresPairing, []error{ErrLoss, ErrDivergence, ErrTwoServing}},
+		"R2/SwitchFinishesAnySeal":   {SwitchFinishesAnySeal, []error{ErrLoss}},
 		"R3/TermIgnoresFence":        {TermIgnoresFence, []error{ErrTwoServing}},
 		"R3/NoFenceAfterPromotion":   {NoFenceAfterPromotion, []error{ErrTwoServing}},
 		"R3/SwitchExceedsLaterFence": {SwitchExceedsLaterFence, []error{ErrTwoServing}},
@@ -55,9 +59,24 @@ func checkMutations[S comparable](t *testing.T, newModel func(Mutation) explore.
 }
 
 func TestTermsOfThreeClusters(t *testing.T) {
-	checkMutations(t, func(mutation Mutation) explore.Model[termState] { return &termModel{mutation} }, map[Mutation]error{
+	checkMutations(t, func(mutation Mutation) explore.Model[termState] {
+		return &termModel{mutation: mutation, maxPromotionCount: 4}
+	}, map[Mutation]error{
 		NoMutation: nil, PrimarysFencesAreDropped: ErrReplacedServes, OwnFencesAreDropped: ErrReplacedServes,
 		TermIgnoresClock: ErrLastFenced, ReplyIsIgnored: ErrRivalsServe,
+	})
+}
+
+func TestOneOfThreeClustersServesInTheEnd(t *testing.T) {
+	newModel := func(mutation Mutation) explore.Model[termState] {
+		return &termModel{mutation: mutation, maxPromotionCount: uint8(*rivalPromotionCount), hasRivals: true}
+	}
+	checkMutations(t, newModel, map[Mutation]error{NoMutation: nil, RivalsAreIgnored: ErrRivalsRemain, SupersededFenceIsDropped: ErrRivalsRemain})
+}
+
+func TestDelayedBatchesOfASeeding(t *testing.T) {
+	checkMutations(t, func(mutation Mutation) explore.Model[seedingState] { return &seedingModel{mutation} }, map[Mutation]error{
+		NoMutation: nil, DeletionKeepsBatches: ErrWrongObject, CopyKeepsBatches: ErrWrongObject, FollowingKeepsBatches: ErrWrongObject,
 	})
 }
 

@@ -3,7 +3,8 @@
 //
 // A history is a sequence of commits. Each cluster has a layout, and one leader that learns of the layout late. Several
 // runs of `qgraph cluster promote` overlap, and each may stall for ever after any step. The model has no partly
-// applied changes, consumers or third cluster. termModel has the fences of three clusters, and writerModel the preparation.
+// applied changes, consumers or third cluster. termModel has the fences of three clusters, writerModel the preparation,
+// and seedingModel the seeding.
 package standby
 
 import (
@@ -41,6 +42,7 @@ const (
 	NoFenceAfterPromotion
 	SwitchExceedsLaterFence
 	ClientIgnoresTerm
+	SwitchFinishesAnySeal
 )
 
 // history has one decimal digit per commit.
@@ -71,7 +73,8 @@ type cluster struct {
 	// The leader's view of the layout. A barrier, like any message from a server that knows more, updates it.
 	leaderServesReads, leaderIsPaused bool
 	history                           history
-	isSealed                          bool
+	// sealAcceptsLoss is set once a promotion that accepts a loss has sealed the standby.
+	isSealed, sealAcceptsLoss bool
 }
 
 func (c *cluster) informLeader() { c.leaderServesReads, c.leaderIsPaused = c.servesReads(), c.isPaused }
@@ -93,7 +96,7 @@ type run struct {
 	phase                                phase
 	target                               uint8
 	pairingID, primaryCount, primaryTerm uint8
-	isLossless                           bool
+	isLossless, acceptsLoss              bool
 	cut                                  history
 }
 
@@ -158,7 +161,7 @@ func (m *model) visitClusterSteps(current *state, index uint8, step stepFunc) {
 	becomeStandby := func(s *state) {
 		c := &s.clusters[index]
 		c.changeCount++
-		c.pairingID, c.primaryTerm, c.isPaused, c.isSealed = c.changeCount, other.term, false, false
+		c.pairingID, c.primaryTerm, c.isPaused, c.isSealed, c.sealAcceptsLoss = c.changeCount, other.term, false, false, false
 		c.informLeader()
 	}
 	if other.hasFormer && (other.isLossless && other.formerTerm == own.term || m.mutation == DivergedPrimaryFollows) { // R4
@@ -183,9 +186,13 @@ func (m *model) visitStarts(current *state, index uint8, step stepFunc) {
 			continue
 		}
 		start("force", func(s *state) {
-			s.hasAcceptedLoss, s.runs[index] = true, run{phase: sealing, target: target, pairingID: own.pairingID, primaryTerm: own.primaryTerm}
+			s.runs[index] = run{phase: sealing, target: target, pairingID: own.pairingID, primaryTerm: own.primaryTerm, acceptsLoss: true}
 		})
-		if other.pairingID == 0 {
+		if own.sealAcceptsLoss && m.mutation == SwitchFinishesAnySeal {
+			start("finish", func(s *state) {
+				s.runs[index] = run{phase: opening, target: target, pairingID: own.pairingID, primaryTerm: own.primaryTerm}
+			})
+		} else if !own.sealAcceptsLoss && other.pairingID == 0 { // R2
 			start("switch to", func(s *state) {
 				s.runs[index] = run{
 					phase: pausing, target: target, pairingID: own.pairingID, primaryCount: other.changeCount, primaryTerm: other.term, isLossless: true,
@@ -235,15 +242,18 @@ func (m *model) visitRunSteps(current *state, index uint8, step stepFunc) {
 		})
 	case sealing:
 		advance("seals", func(r *run, standby, _ *cluster) bool {
-			standby.isSealed = standby.isSealed || m.isPaired(r, standby)
-			return m.isPaired(r, standby)
+			if !m.isPaired(r, standby) || standby.sealAcceptsLoss && !r.acceptsLoss { // R2
+				return false
+			}
+			standby.isSealed, standby.sealAcceptsLoss = true, r.acceptsLoss
+			return true
 		})
 	default:
-		advance("opens", func(r *run, standby, _ *cluster) bool {
-			if m.isPaired(r, standby) {
-				m.openCluster(standby, *r)
+		step(explore.NewStep("run %d opens", index), func(s *state) {
+			if s.runs[index] = (run{}); m.isPaired(&r, &s.clusters[r.target]) {
+				s.hasAcceptedLoss = s.hasAcceptedLoss || r.acceptsLoss // an abandoned run accepts nothing
+				m.openCluster(&s.clusters[r.target], r)
 			}
-			return false
 		})
 	}
 }

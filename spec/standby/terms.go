@@ -8,11 +8,10 @@ import (
 )
 
 // termModel has the terms and fences of three clusters (R3). Any standby or fenced cluster may be promoted at any time,
-// whatever it has missed.
+// whatever it has missed. A restored cluster is a standby that has stopped following.
 
 const (
-	clusterCount      = 3
-	maxPromotionCount = 4
+	clusterCount = 3
 	// clockStep separates the times of two promotions. The terms in between are those of promotions with slow clocks.
 	clockStep = 2
 )
@@ -21,6 +20,7 @@ const (
 var (
 	ErrReplacedServes = errors.New("a replaced cluster serves beside its successor, and no cluster tries to fence it")
 	ErrRivalsServe    = errors.New("the sender and the receiver of a fence both serve after the reply")
+	ErrRivalsRemain   = errors.New("two clusters serve although every fence is confirmed")
 	ErrLastFenced     = errors.New("the last promotion is fenced although no clock was slow")
 )
 
@@ -30,6 +30,8 @@ const (
 	OwnFencesAreDropped
 	TermIgnoresClock
 	ReplyIsIgnored
+	RivalsAreIgnored
+	SupersededFenceIsDropped
 )
 
 // remote is what a cluster knows of another one.
@@ -45,15 +47,29 @@ type site struct {
 	isStandby      bool
 	primary, fence remote
 	promotion      uint8 // the number of its last one
+	// These are sets of indexes, and empty unless termModel.hasRivals is set.
+	superseded, fenced uint8
 }
 
 func (s site) isFenced() bool { return !s.isStandby && s.fence.term > s.term }
 func (s site) serves() bool   { return !s.isStandby && !s.isFenced() }
 
-func (s *site) saveFence(fence remote) {
-	if fence.term > s.fence.term {
-		s.fence = fence
+func (m *termModel) saveFence(s *site, fence remote) {
+	if fence.term <= s.fence.term {
+		return
 	}
+	if s.fence.term > s.term && m.hasRivals && m.mutation != SupersededFenceIsDropped {
+		s.superseded = (s.superseded | 1<<s.fence.index) &^ (1 << fence.index)
+	}
+	s.fence = fence
+}
+
+// listRivals omits a standby's primary, which only lets the code find a rival sooner.
+func (s site) listRivals() uint8 {
+	if s.fence.term > s.term {
+		return s.unfenced | 1<<s.fence.index | s.fence.unfenced | s.superseded
+	}
+	return s.unfenced
 }
 
 type termState struct {
@@ -62,7 +78,12 @@ type termState struct {
 	hasSlowClock, hasServingRivals    bool
 }
 
-type termModel struct{ mutation Mutation }
+type termModel struct {
+	mutation          Mutation
+	maxPromotionCount uint8
+	// hasRivals lets a reply name further clusters to fence, and requires that one cluster serves in the end.
+	hasRivals bool
+}
 
 func (*termModel) BuildInitialState() (s termState) {
 	for index := range uint8(clusterCount) {
@@ -80,7 +101,7 @@ func (m *termModel) VisitSuccessors(current *termState, visit func(explore.Step,
 		}
 	}
 	for _, own := range current.sites {
-		if !own.serves() && current.promotionCount < maxPromotionCount {
+		if !own.serves() && current.promotionCount < m.maxPromotionCount {
 			step(explore.NewStep("%d is promoted", own.index), func(s *termState) { m.promoteSite(s, own.index, clockStep*(s.promotionCount+1)) })
 			step(explore.NewStep("%d is promoted with a slow clock", own.index), func(s *termState) { s.hasSlowClock = true; m.promoteSite(s, own.index, 0) })
 		}
@@ -91,7 +112,7 @@ func (m *termModel) VisitSuccessors(current *termState, visit func(explore.Step,
 				})
 			}
 			if own.unfenced&(1<<other.index) != 0 {
-				step(explore.NewStep("fence of %d reaches %d", own.index, other.index), func(s *termState) { s.sites[other.index].saveFence(own.remote) })
+				step(explore.NewStep("fence of %d reaches %d", own.index, other.index), func(s *termState) { m.saveFence(&s.sites[other.index], own.remote) })
 				step(explore.NewStep("%d gets the reply of %d", own.index, other.index), func(s *termState) { m.confirmFence(s, &s.sites[own.index], &s.sites[other.index]) })
 			}
 		}
@@ -110,9 +131,11 @@ func (m *termModel) promoteSite(s *termState, index, clockTime uint8) {
 	if own.unfenced |= 1 << former.index; m.mutation != PrimarysFencesAreDropped {
 		own.unfenced |= former.unfenced
 	}
-	if own.fence.term > former.term {
+	if own.fence.term > own.term && (own.fence.index != former.index || own.fence.term > former.term) {
 		own.unfenced |= 1<<own.fence.index | own.fence.unfenced
 	}
+	own.unfenced |= own.superseded
+	own.superseded, own.fenced = 0, 0
 	if m.mutation == TermIgnoresClock {
 		clockTime = 0
 	}
@@ -123,21 +146,33 @@ func (m *termModel) promoteSite(s *termState, index, clockTime uint8) {
 }
 
 func (m *termModel) confirmFence(s *termState, sender, receiver *site) {
-	receiver.saveFence(sender.remote)
+	m.saveFence(receiver, sender.remote)
 	rival := receiver.remote
 	if receiver.fence.term > rival.term {
 		rival = receiver.fence
 	}
 	if rival.index != sender.index && rival.term >= sender.term && m.mutation != ReplyIsIgnored {
 		rival.term = max(rival.term, sender.term+1)
-		sender.saveFence(rival)
+		m.saveFence(sender, rival)
+	}
+	if m.hasRivals && m.mutation != RivalsAreIgnored {
+		sender.unfenced |= receiver.listRivals() &^ (sender.fenced | 1<<sender.index)
+		sender.fenced |= 1 << receiver.index
 	}
 	sender.unfenced &^= 1 << receiver.index
 	s.hasServingRivals = sender.serves() && receiver.serves()
 }
 
-func (*termModel) CheckState(s *termState, _ bool) error {
+func (m *termModel) CheckState(s *termState, _ bool) error {
+	servingCount, unfenced := 0, uint8(0)
+	for _, own := range s.sites {
+		if unfenced |= own.unfenced; own.serves() {
+			servingCount++
+		}
+	}
 	switch {
+	case m.hasRivals && unfenced == 0 && servingCount > 1:
+		return ErrRivalsRemain
 	case s.hasServingRivals:
 		return ErrRivalsServe
 	case !s.hasSlowClock && s.sites[s.lastPromotedIndex].isFenced():

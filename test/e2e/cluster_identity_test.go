@@ -41,7 +41,7 @@ func TestClientFollowsOnlyAClusterRestoredFromItsOwn(t *testing.T) {
 		expectSuccess(t, "restore", backupPath, successor.formatAddressFlag())
 		expectSuccess(t, "backup", backupPath, successor.formatAddressFlag())
 	}
-	expectSuccess(t, "cluster", "promote", "--address", addresses[1])
+	expectSuccess(t, "cluster", "promote", "--accept-loss", "--address", addresses[1]) // the first successor still serves
 	waitUntil(t, func() error { return client.View(newStepContext(t), func(*qgraph.Tx) error { return nil }) })
 	if value := string(getObjects(t, client, "key")[0].Value); value != "in the backup" {
 		t.Errorf("the client reads %q from the restored cluster", value)

@@ -19,14 +19,15 @@ export function isUnpromotedCopy(welcome: Welcome): boolean {
 }
 
 /**
- * Reports whether the server's cluster has been promoted in place of the cluster with clusterId, which had term. Two clusters
- * that have exchanged their roles list each other, and the higher term counts. A restored cluster has no term.
+ * Reports whether the server's cluster has been promoted in place of the cluster of former. Two clusters may list each other,
+ * and then the higher term counts. A restored cluster that a binary of version 3 has promoted has no term.
  */
-export function replaces(welcome: Welcome, clusterId: bigint, term: bigint): boolean {
-  return isPromoted(welcome) && welcome.replacedClusterIds.includes(clusterId) && (welcome.term === 0n || welcome.term > term);
+export function replaces(welcome: Welcome, former: Welcome): boolean {
+  const isLater = welcome.term > former.term || (welcome.term === 0n && !listAncestors(former).includes(welcome.clusterId));
+  return isLater && isPromoted(welcome) && welcome.replacedClusterIds.includes(former.clusterId);
 }
 
 /** Reports whether a new client that finds the clusters of welcome and other uses that of welcome. */
 export function outranks(welcome: Welcome, other: Welcome): boolean {
-  return replaces(welcome, other.clusterId, other.term) || (isUnpromotedCopy(other) && listAncestors(other).includes(welcome.clusterId));
+  return replaces(welcome, other) || (isUnpromotedCopy(other) && listAncestors(other).includes(welcome.clusterId));
 }

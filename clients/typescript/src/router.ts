@@ -45,7 +45,7 @@ export class Router {
   #lastCache: Cache | undefined;
   #connecting: Promise<Connection> | undefined;
   #clusterId = 0n;
-  #term = 0n;
+  #lastWelcome: Welcome | undefined;
   #previousSessionServer: Endpoint | undefined;
   #hasSearchFailed = false;
   #probeServerAllowedAtMs = 0;
@@ -278,7 +278,7 @@ export class Router {
     const connection = await Connection.open(endpoint, token, this.#options);
     const { clusterId } = connection.welcome;
     const expectedId = this.#clusterId || clusterId;
-    const isSuccessor = this.#seedUrls.includes(endpoint.url) && replaces(connection.welcome, expectedId, this.#term);
+    const isSuccessor = this.#seedUrls.includes(endpoint.url) && this.#lastWelcome !== undefined && replaces(connection.welcome, this.#lastWelcome);
     if (clusterId === expectedId || (isSuccessor && (this.#hasSearchFailed || connection.welcome.term > 0n))) return connection;
     connection.close();
     throw newClusterChangedError(expectedId, clusterId);
@@ -298,7 +298,7 @@ export class Router {
     else if (this.#lastCache) connection.cache.copyLocations(this.#lastCache);
     this.#lastCache = connection.cache;
     this.#clusterId = clusterId;
-    this.#term = connection.welcome.term;
+    this.#lastWelcome = connection.welcome;
     this.#hasSearchFailed = false;
     clearInterval(this.#rediscoveryTimer);
     this.#setDiscoveredUrls(connection, httpAddresses);

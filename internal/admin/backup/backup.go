@@ -87,9 +87,14 @@ func WithCapture(ctx context.Context, connected *session.Session, use func(*Capt
 
 // WriteBackup writes a backup file. It may be called once.
 func (c *Capture) WriteBackup(ctx context.Context, output io.Writer, progress Progress) (*wire.BackupSummary, error) {
+	layout, err := fetchLayout(ctx, c.connected)
+	if err != nil {
+		return nil, err
+	}
 	file := NewFileWriter(output)
 	summary := &wire.BackupSummary{Snapshot: c.ID, ClusterId: c.ClusterID, StartedAt: c.StartedAt.Unix(), AncestorClusterIds: c.connected.GetAncestorClusterIDs()}
-	err := readCapturedShards(ctx, c.Snapshot, progress, func(_ int, objects []*wire.SnapshotObject) error {
+	summary.Source = layout.DescribeAsSource()
+	err = readCapturedShards(ctx, c.Snapshot, progress, func(_ int, objects []*wire.SnapshotObject) error {
 		if slices.ContainsFunc(objects, func(object *wire.SnapshotObject) bool {
 			return object.Key == restoreKey && IsPartlyRestored(object.Content)
 		}) {

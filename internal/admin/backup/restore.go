@@ -169,7 +169,7 @@ func (r *restorer) finish(ctx context.Context, id uint64) error {
 
 func (r *restorer) sendStep(ctx context.Context, step wire.RestoreStep, id uint64) error {
 	ancestors := append([]uint64{r.summary.ClusterId}, r.summary.AncestorClusterIds...)
-	request := &wire.RestoreRequest{Step: step, Id: id, AncestorClusterIds: ancestors}
+	request := &wire.RestoreRequest{Step: step, Id: id, AncestorClusterIds: ancestors, Source: r.summary.Source}
 	_, err := r.callAdmin(ctx, &wire.AdminRequest{Restore: request})
 	return err
 }

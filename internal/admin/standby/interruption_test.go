@@ -4,8 +4,10 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/net/transport"
 )
 
 func TestPlainPromotionRefusesAnAbandonedAcceptedLoss(t *testing.T) {
@@ -44,11 +46,28 @@ func TestInterruptedSwitchRefusesAfterThePromotionOfAThirdCluster(t *testing.T) 
 	requireNoError(t, err)
 	_, err = interrupted.store.sealStandby(t.Context(), confirmed, plannedOptions.Report)
 	requireNoError(t, err)
-	_, err = north.changeRole(t.Context(), requireLayout(t, north), func(change *wire.ClusterRoleChange) {
-		change.Fence = &wire.RemoteCluster{Id: 3, Term: confirmed.FenceTerm + 1}
-	})
+	_, err = north.callAdmin(t.Context(), &wire.AdminRequest{Fence: &wire.RemoteCluster{Id: 3, Term: confirmed.FenceTerm + 1}})
+	requireNoError(t, err)
+	for requireLayout(t, north).Fence.Id != 3 {
+		time.Sleep(switchPollDelay)
+	}
+	_, err = north.changeRole(t.Context(), requireLayout(t, north), func(*wire.ClusterRoleChange) {}) // so that every server has the fence
 	requireNoError(t, err)
 	if _, err := Promote(t.Context(), south, plannedOptions); err == nil || !strings.Contains(err.Error(), "0000000000000003 has been promoted") {
 		t.Errorf("the promotion returned %v, expected a refusal that names the third cluster", err)
+	}
+}
+
+func TestSwitchDoesNotOverrideAFenceThatArrivesDuringItsPause(t *testing.T) {
+	north := startCluster(t)
+	paused, err := north.changeRole(t.Context(), requireLayout(t, north), func(change *wire.ClusterRoleChange) { change.Role.IsPaused = true })
+	requireNoError(t, err)
+	for _, server := range paused.Servers {
+		_, err := transport.CallAdmin(t.Context(), server.Address, "", transport.Options{}, &wire.AdminRequest{Fence: &wire.RemoteCluster{Id: 3, Term: 1}})
+		requireNoError(t, err)
+	}
+	_, err = north.changeRole(t.Context(), paused, func(change *wire.ClusterRoleChange) { change.Fence = &wire.RemoteCluster{Id: 2, Term: 2} })
+	if !errors.Is(err, errRoleOutdated) {
+		t.Errorf("the fence of the switch returned %v, expected %v", err, errRoleOutdated)
 	}
 }

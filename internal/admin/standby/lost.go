@@ -15,8 +15,8 @@ func FindFormerPrimary(ctx context.Context, successor *Cluster) (*wire.Successio
 		return nil, err
 	}
 	succession := layout.ClusterRole.GetSuccession()
-	if succession.GetLastCursor() == "" {
-		return nil, fmt.Errorf("cluster %016x is no promoted standby", successor.ID)
+	if succession.GetFormer() == nil {
+		return nil, fmt.Errorf("cluster %016x has replaced no primary", successor.ID)
 	}
 	former, formerLayout, err := successor.connectRemote(ctx, succession.Former)
 	if err != nil {

@@ -104,7 +104,7 @@ func (p *plannedSwitch) fencePrimary(ctx context.Context, layout *wire.Layout) e
 		return err
 	}
 	p.handover = &handover{PauseCount: layout.ClusterRole.ChangeCount, PrimaryTerm: layout.ClusterRole.Term}
-	p.handover.FenceTerm = computeNextTerm(p.layout, layout.ClusterRole.Term, p.options.StartedAt)
+	p.handover.FenceTerm = p.layout.ComputeNextTerm(layout.ClusterRole.Term, p.options.StartedAt)
 	if err := p.prepareHandover(waitCtx, started, p.handover); err != nil {
 		if _, resumeErr := p.primary.changeRole(context.WithoutCancel(ctx), layout, func(c *wire.ClusterRoleChange) { c.Role.IsPaused = false }); resumeErr != nil {
 			return fmt.Errorf("%w; the primary may still be paused: %w", err, resumeErr)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/backup"
@@ -52,27 +51,6 @@ func Promote(ctx context.Context, target *Cluster, options PromotionOptions) (*w
 	return layout, nil
 }
 
-// computeNextTerm returns a term above primaryTerm, and above all that layout has (R3).
-func computeNextTerm(layout *wire.Layout, primaryTerm uint64, startedAt time.Time) uint64 {
-	knownTerm := max(layout.ClusterRole.GetTerm(), layout.Fence.GetTerm(), primaryTerm)
-	return max(knownTerm+1, uint64(max(startedAt.UnixMilli(), 0)))
-}
-
-// makePrimary edits role, a copy of that of layout. The cluster takes over every fence that it or succession.Former has not delivered (R3).
-func makePrimary(layout *wire.Layout, role *wire.ClusterRole, term uint64, succession *wire.Succession) {
-	unfenced := slices.Concat(succession.Former.Unfenced, role.Succession.ListUnfenced())
-	if layout.Fence.GetTerm() > succession.Former.Term { // it has been promoted after the standby's primary
-		unfenced = slices.Concat(unfenced, []*wire.RemoteCluster{layout.Fence}, layout.Fence.Unfenced)
-	}
-	isListed := map[uint64]bool{layout.ClusterId: true, succession.Former.Id: true}
-	for _, cluster := range unfenced {
-		if !isListed[cluster.Id] {
-			isListed[cluster.Id], succession.EarlierUnfenced = true, append(succession.EarlierUnfenced, cluster)
-		}
-	}
-	role.Term, role.IsPaused, role.Pairing, role.Succession = term, false, nil, succession
-}
-
 // promoteFenced first expires the consumers, which may have moved to the successor and processed transactions that are now lost.
 func promoteFenced(ctx context.Context, target *Cluster, layout *wire.Layout, options PromotionOptions) (*wire.Layout, error) {
 	var expired []*wire.Consumer
@@ -88,7 +66,7 @@ func promoteFenced(ctx context.Context, target *Cluster, layout *wire.Layout, op
 	}
 	target.reportExpiredConsumers(options.Report, expired)
 	return checkServing(target.changeRole(ctx, layout, func(change *wire.ClusterRoleChange) {
-		makePrimary(layout, change.Role, computeNextTerm(layout, 0, options.StartedAt), &wire.Succession{Former: layout.Fence})
+		layout.MakePrimary(change.Role, layout.ComputeNextTerm(0, options.StartedAt), &wire.Succession{Former: layout.Fence})
 	}))
 }
 
@@ -141,14 +119,14 @@ func (s controlStore) newUnacceptedLossError() error {
 func (c *Cluster) openStandby(ctx context.Context, layout *wire.Layout, stored control, startedAt time.Time) (*wire.Layout, error) {
 	return checkServing(c.changePairedRole(ctx, layout, func(current *wire.Layout, role *wire.ClusterRole) {
 		succession := &wire.Succession{Former: role.Pairing.Primary, LastCursor: stored.Promotion.LastCursor, CurrentAtMs: stored.Promotion.CurrentAtMs}
-		term := computeNextTerm(current, succession.Former.Term, startedAt)
+		term := current.ComputeNextTerm(succession.Former.Term, startedAt)
 		if stored.Promotion.IsLossless {
 			term, succession.Former.Term = stored.Handover.FenceTerm, stored.Handover.PrimaryTerm
 			succession.FirstCursor, succession.IsFenced = stored.Promotion.FirstCursor, true
 		} else if stored.Handover != nil {
 			term = max(term, stored.Handover.FenceTerm+1)
 		}
-		makePrimary(current, role, term, succession)
+		current.MakePrimary(role, term, succession)
 	}))
 }
 

@@ -792,6 +792,7 @@ type RestoreRequest struct {
 	Step               RestoreStep            `protobuf:"varint,1,opt,name=step,proto3,enum=qgraph.wire.v1.RestoreStep" json:"step,omitempty"`
 	Id                 uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
 	AncestorClusterIds []uint64               `protobuf:"fixed64,3,rep,packed,name=ancestor_cluster_ids,json=ancestorClusterIds,proto3" json:"ancestor_cluster_ids,omitempty"` // with RESTORE_STEP_FINISH
+	Source             *RemoteCluster         `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"`                                                              // the same; see Restore
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -847,10 +848,18 @@ func (x *RestoreRequest) GetAncestorClusterIds() []uint64 {
 	return nil
 }
 
-// Promotion sets Restore.is_promoted. No request unsets it, so a repeated or delayed copy is harmless.
+func (x *RestoreRequest) GetSource() *RemoteCluster {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+// Promotion sets Restore.is_promoted, and starts a term. No request undoes that, so a repeated or delayed copy is harmless.
 type Promotion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	RestoreId     uint64                 `protobuf:"fixed64,1,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"` // that of the finished restore which the operator has seen
+	RestoreId     uint64                 `protobuf:"fixed64,1,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`      // that of the finished restore which the operator has seen
+	AcceptsLoss   bool                   `protobuf:"varint,2,opt,name=accepts_loss,json=acceptsLoss,proto3" json:"accepts_loss,omitempty"` // the promotion may fence a cluster that serves
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -890,6 +899,13 @@ func (x *Promotion) GetRestoreId() uint64 {
 		return x.RestoreId
 	}
 	return 0
+}
+
+func (x *Promotion) GetAcceptsLoss() bool {
+	if x != nil {
+		return x.AcceptsLoss
+	}
+	return false
 }
 
 // Revocations is a server's copy of the revocation list of a cluster below version 3.
@@ -1527,14 +1543,16 @@ const file_qgraph_wire_v1_admin_proto_rawDesc = "" +
 	"\tInitState\x12%\n" +
 	"\x0ebinary_version\x18\x01 \x01(\rR\rbinaryVersion\x12.\n" +
 	"\x13prepared_cluster_id\x18\x02 \x01(\x06R\x11preparedClusterId\x12%\n" +
-	"\x0ejoin_addresses\x18\x03 \x03(\tR\rjoinAddresses\"\x83\x01\n" +
+	"\x0ejoin_addresses\x18\x03 \x03(\tR\rjoinAddresses\"\xba\x01\n" +
 	"\x0eRestoreRequest\x12/\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x1b.qgraph.wire.v1.RestoreStepR\x04step\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x120\n" +
-	"\x14ancestor_cluster_ids\x18\x03 \x03(\x06R\x12ancestorClusterIds\"*\n" +
+	"\x14ancestor_cluster_ids\x18\x03 \x03(\x06R\x12ancestorClusterIds\x125\n" +
+	"\x06source\x18\x04 \x01(\v2\x1d.qgraph.wire.v1.RemoteClusterR\x06source\"M\n" +
 	"\tPromotion\x12\x1d\n" +
 	"\n" +
-	"restore_id\x18\x01 \x01(\x06R\trestoreId\"\xe8\x02\n" +
+	"restore_id\x18\x01 \x01(\x06R\trestoreId\x12!\n" +
+	"\faccepts_loss\x18\x02 \x01(\bR\vacceptsLoss\"\xe8\x02\n" +
 	"\vRevocations\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x16\n" +
@@ -1677,18 +1695,19 @@ var file_qgraph_wire_v1_admin_proto_depIdxs = []int32{
 	15, // 27: qgraph.wire.v1.AdminResponse.forget_state:type_name -> qgraph.wire.v1.ForgetState
 	12, // 28: qgraph.wire.v1.AdminResponse.digest:type_name -> qgraph.wire.v1.Digest
 	0,  // 29: qgraph.wire.v1.RestoreRequest.step:type_name -> qgraph.wire.v1.RestoreStep
-	18, // 30: qgraph.wire.v1.Revocations.generations:type_name -> qgraph.wire.v1.Revocations.GenerationsEntry
-	19, // 31: qgraph.wire.v1.Revocations.reservations:type_name -> qgraph.wire.v1.Revocations.ReservationsEntry
-	31, // 32: qgraph.wire.v1.RoleChange.role:type_name -> qgraph.wire.v1.Role
-	13, // 33: qgraph.wire.v1.Digest.items:type_name -> qgraph.wire.v1.ItemDigest
-	32, // 34: qgraph.wire.v1.ForgetProposal.ballot:type_name -> qgraph.wire.v1.Ballot
-	32, // 35: qgraph.wire.v1.ForgetState.promise:type_name -> qgraph.wire.v1.Ballot
-	14, // 36: qgraph.wire.v1.ForgetState.accepted:type_name -> qgraph.wire.v1.ForgetProposal
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	26, // 30: qgraph.wire.v1.RestoreRequest.source:type_name -> qgraph.wire.v1.RemoteCluster
+	18, // 31: qgraph.wire.v1.Revocations.generations:type_name -> qgraph.wire.v1.Revocations.GenerationsEntry
+	19, // 32: qgraph.wire.v1.Revocations.reservations:type_name -> qgraph.wire.v1.Revocations.ReservationsEntry
+	31, // 33: qgraph.wire.v1.RoleChange.role:type_name -> qgraph.wire.v1.Role
+	13, // 34: qgraph.wire.v1.Digest.items:type_name -> qgraph.wire.v1.ItemDigest
+	32, // 35: qgraph.wire.v1.ForgetProposal.ballot:type_name -> qgraph.wire.v1.Ballot
+	32, // 36: qgraph.wire.v1.ForgetState.promise:type_name -> qgraph.wire.v1.Ballot
+	14, // 37: qgraph.wire.v1.ForgetState.accepted:type_name -> qgraph.wire.v1.ForgetProposal
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_admin_proto_init() }

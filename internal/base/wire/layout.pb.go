@@ -521,6 +521,7 @@ type Restore struct {
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	IsFinished    bool                   `protobuf:"varint,2,opt,name=is_finished,json=isFinished,proto3" json:"is_finished,omitempty"`
 	IsPromoted    bool                   `protobuf:"varint,300,opt,name=is_promoted,json=isPromoted,proto3" json:"is_promoted,omitempty"` // an operator has declared that this cluster replaces its ancestors
+	Source        *RemoteCluster         `protobuf:"bytes,301,opt,name=source,proto3" json:"source,omitempty"`                            // until then: BackupSummary.source
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -574,6 +575,13 @@ func (x *Restore) GetIsPromoted() bool {
 		return x.IsPromoted
 	}
 	return false
+}
+
+func (x *Restore) GetSource() *RemoteCluster {
+	if x != nil {
+		return x.Source
+	}
+	return nil
 }
 
 type ReplicaSet struct {
@@ -1742,13 +1750,14 @@ const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\x04zone\x18\x04 \x01(\tR\x04zone\x12\x1a\n" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12!\n" +
 	"\fhttp_address\x18\x06 \x01(\tR\vhttpAddress\x12\x12\n" +
-	"\x04lost\x18\a \x01(\bR\x04lost\"\\\n" +
+	"\x04lost\x18\a \x01(\bR\x04lost\"\x94\x01\n" +
 	"\aRestore\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
 	"\vis_finished\x18\x02 \x01(\bR\n" +
 	"isFinished\x12 \n" +
 	"\vis_promoted\x18\xac\x02 \x01(\bR\n" +
-	"isPromoted\"&\n" +
+	"isPromoted\x126\n" +
+	"\x06source\x18\xad\x02 \x01(\v2\x1d.qgraph.wire.v1.RemoteClusterR\x06source\"&\n" +
 	"\n" +
 	"ReplicaSet\x12\x18\n" +
 	"\aservers\x18\x01 \x03(\rR\aservers\"_\n" +
@@ -1921,27 +1930,28 @@ var file_qgraph_wire_v1_layout_proto_depIdxs = []int32{
 	8,  // 7: qgraph.wire.v1.Layout.outages:type_name -> qgraph.wire.v1.Outage
 	1,  // 8: qgraph.wire.v1.Layout.roles:type_name -> qgraph.wire.v1.Role
 	2,  // 9: qgraph.wire.v1.Layout.change_retention:type_name -> qgraph.wire.v1.ChangeRetention
-	5,  // 10: qgraph.wire.v1.Plan.shards:type_name -> qgraph.wire.v1.ReplicaSet
-	9,  // 11: qgraph.wire.v1.Configuration.voters:type_name -> qgraph.wire.v1.Voter
-	9,  // 12: qgraph.wire.v1.Configuration.outgoing:type_name -> qgraph.wire.v1.Voter
-	16, // 13: qgraph.wire.v1.NodeStatus.replicas:type_name -> qgraph.wire.v1.ReplicaStatus
-	18, // 14: qgraph.wire.v1.NodeStatus.last_batch_times:type_name -> qgraph.wire.v1.NodeStatus.LastBatchTimesEntry
-	17, // 15: qgraph.wire.v1.NodeStatus.pending_attempts:type_name -> qgraph.wire.v1.PendingAttempt
-	19, // 16: qgraph.wire.v1.NodeStatus.counters:type_name -> qgraph.wire.v1.NodeStatus.CountersEntry
-	20, // 17: qgraph.wire.v1.NodeStatus.gauges:type_name -> qgraph.wire.v1.NodeStatus.GaugesEntry
-	15, // 18: qgraph.wire.v1.NodeStatus.principal_loads:type_name -> qgraph.wire.v1.PrincipalLoad
-	24, // 19: qgraph.wire.v1.NodeStatus.consumers:type_name -> qgraph.wire.v1.Consumer
-	21, // 20: qgraph.wire.v1.NodeStatus.index_warnings:type_name -> qgraph.wire.v1.NodeStatus.IndexWarningsEntry
-	25, // 21: qgraph.wire.v1.NodeStatus.standby_progress:type_name -> qgraph.wire.v1.StandbyProgress
-	14, // 22: qgraph.wire.v1.NodeStatus.conflicts:type_name -> qgraph.wire.v1.KeyConflict
-	13, // 23: qgraph.wire.v1.NodeStatus.contacts:type_name -> qgraph.wire.v1.Contacts
-	10, // 24: qgraph.wire.v1.ReplicaStatus.configuration:type_name -> qgraph.wire.v1.Configuration
-	11, // 25: qgraph.wire.v1.ReplicaStatus.last_ballot:type_name -> qgraph.wire.v1.Ballot
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	23, // 10: qgraph.wire.v1.Restore.source:type_name -> qgraph.wire.v1.RemoteCluster
+	5,  // 11: qgraph.wire.v1.Plan.shards:type_name -> qgraph.wire.v1.ReplicaSet
+	9,  // 12: qgraph.wire.v1.Configuration.voters:type_name -> qgraph.wire.v1.Voter
+	9,  // 13: qgraph.wire.v1.Configuration.outgoing:type_name -> qgraph.wire.v1.Voter
+	16, // 14: qgraph.wire.v1.NodeStatus.replicas:type_name -> qgraph.wire.v1.ReplicaStatus
+	18, // 15: qgraph.wire.v1.NodeStatus.last_batch_times:type_name -> qgraph.wire.v1.NodeStatus.LastBatchTimesEntry
+	17, // 16: qgraph.wire.v1.NodeStatus.pending_attempts:type_name -> qgraph.wire.v1.PendingAttempt
+	19, // 17: qgraph.wire.v1.NodeStatus.counters:type_name -> qgraph.wire.v1.NodeStatus.CountersEntry
+	20, // 18: qgraph.wire.v1.NodeStatus.gauges:type_name -> qgraph.wire.v1.NodeStatus.GaugesEntry
+	15, // 19: qgraph.wire.v1.NodeStatus.principal_loads:type_name -> qgraph.wire.v1.PrincipalLoad
+	24, // 20: qgraph.wire.v1.NodeStatus.consumers:type_name -> qgraph.wire.v1.Consumer
+	21, // 21: qgraph.wire.v1.NodeStatus.index_warnings:type_name -> qgraph.wire.v1.NodeStatus.IndexWarningsEntry
+	25, // 22: qgraph.wire.v1.NodeStatus.standby_progress:type_name -> qgraph.wire.v1.StandbyProgress
+	14, // 23: qgraph.wire.v1.NodeStatus.conflicts:type_name -> qgraph.wire.v1.KeyConflict
+	13, // 24: qgraph.wire.v1.NodeStatus.contacts:type_name -> qgraph.wire.v1.Contacts
+	10, // 25: qgraph.wire.v1.ReplicaStatus.configuration:type_name -> qgraph.wire.v1.Configuration
+	11, // 26: qgraph.wire.v1.ReplicaStatus.last_ballot:type_name -> qgraph.wire.v1.Ballot
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_layout_proto_init() }

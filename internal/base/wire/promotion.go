@@ -24,13 +24,15 @@ func (w *Welcome) IsPromoted() bool {
 // IsUnpromotedCopy reports whether the server's cluster has been restored, and not promoted.
 func (w *Welcome) IsUnpromotedCopy() bool { return len(w.ListAncestors()) > 0 && !w.IsPromoted() }
 
-// Replaces reports whether the server's cluster has been promoted in place of the cluster with clusterID, which had term.
-// Two clusters that have exchanged their roles list each other, and the higher term counts (R3). A restored cluster has no term.
-func (w *Welcome) Replaces(clusterID, term uint64) bool {
-	return w.IsPromoted() && slices.Contains(w.ReplacedClusterIds, clusterID) && (w.Term == 0 || w.Term > term)
+// Replaces reports whether the server's cluster has been promoted in place of the cluster with clusterID, which had term and
+// ancestorIDs. Two clusters may list each other, and then the higher term counts (R3). A restored cluster that a binary of version 3
+// has promoted has no term.
+func (w *Welcome) Replaces(clusterID, term uint64, ancestorIDs []uint64) bool {
+	isLater := w.Term > term || w.Term == 0 && !slices.Contains(ancestorIDs, w.ClusterId)
+	return isLater && w.IsPromoted() && slices.Contains(w.ReplacedClusterIds, clusterID)
 }
 
 // Outranks reports whether a new client that finds the clusters of w and other uses that of w.
 func (w *Welcome) Outranks(other *Welcome) bool {
-	return w.Replaces(other.ClusterId, other.Term) || other.IsUnpromotedCopy() && slices.Contains(other.ListAncestors(), w.ClusterId)
+	return w.Replaces(other.ClusterId, other.Term, other.ListAncestors()) || other.IsUnpromotedCopy() && slices.Contains(other.ListAncestors(), w.ClusterId)
 }

@@ -866,6 +866,7 @@ type BackupSummary struct {
 	StartedAt          int64                  `protobuf:"varint,3,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"` // Unix time in seconds
 	ObjectCount        uint64                 `protobuf:"varint,4,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`
 	AncestorClusterIds []uint64               `protobuf:"fixed64,40,rep,packed,name=ancestor_cluster_ids,json=ancestorClusterIds,proto3" json:"ancestor_cluster_ids,omitempty"` // see Layout
+	Source             *RemoteCluster         `protobuf:"bytes,44,opt,name=source,proto3" json:"source,omitempty"`                                                              // the cluster as a promotion of the restored one fences it; version 3 leaves it unset
 	StateId            uint64                 `protobuf:"fixed64,42,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`                                           // with as_of_cursor: equal in all backups of that state, whose objects may differ in order
 	AsOfCursor         string                 `protobuf:"bytes,43,opt,name=as_of_cursor,json=asOfCursor,proto3" json:"as_of_cursor,omitempty"`                                  // if it was replayed from an archive: the cursor that selects its state again
 	Indexes            []*CatalogIndex        `protobuf:"bytes,50,rep,name=indexes,proto3" json:"indexes,omitempty"`                                                            // a restore builds their entries again
@@ -936,6 +937,13 @@ func (x *BackupSummary) GetObjectCount() uint64 {
 func (x *BackupSummary) GetAncestorClusterIds() []uint64 {
 	if x != nil {
 		return x.AncestorClusterIds
+	}
+	return nil
+}
+
+func (x *BackupSummary) GetSource() *RemoteCluster {
+	if x != nil {
+		return x.Source
 	}
 	return nil
 }
@@ -1093,7 +1101,7 @@ var File_qgraph_wire_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1dqgraph/wire/v1/snapshot.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/function.proto\x1a\x1aqgraph/wire/v1/index.proto\x1a\x1bqgraph/wire/v1/schema.proto\x1a qgraph/wire/v1/transaction.proto\"\xe1\x02\n" +
+	"\x1dqgraph/wire/v1/snapshot.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/function.proto\x1a\x1aqgraph/wire/v1/index.proto\x1a\x1bqgraph/wire/v1/schema.proto\x1a\x1cqgraph/wire/v1/standby.proto\x1a qgraph/wire/v1/transaction.proto\"\xe1\x02\n" +
 	"\x0fSnapshotRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x06R\bsnapshot\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\tR\x05start\x12\x10\n" +
@@ -1160,7 +1168,7 @@ const file_qgraph_wire_v1_snapshot_proto_rawDesc = "" +
 	"\fforwarded_to\x18\x05 \x01(\rR\vforwardedTo\";\n" +
 	"\x0fSnapshotCounter\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x12R\x05value\"\xbe\x03\n" +
+	"\x05value\x18\x02 \x01(\x12R\x05value\"\xf5\x03\n" +
 	"\rBackupSummary\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x06R\bsnapshot\x12\x1d\n" +
 	"\n" +
@@ -1168,7 +1176,8 @@ const file_qgraph_wire_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
 	"started_at\x18\x03 \x01(\x03R\tstartedAt\x12!\n" +
 	"\fobject_count\x18\x04 \x01(\x04R\vobjectCount\x120\n" +
-	"\x14ancestor_cluster_ids\x18( \x03(\x06R\x12ancestorClusterIds\x12\x19\n" +
+	"\x14ancestor_cluster_ids\x18( \x03(\x06R\x12ancestorClusterIds\x125\n" +
+	"\x06source\x18, \x01(\v2\x1d.qgraph.wire.v1.RemoteClusterR\x06source\x12\x19\n" +
 	"\bstate_id\x18* \x01(\x06R\astateId\x12 \n" +
 	"\fas_of_cursor\x18+ \x01(\tR\n" +
 	"asOfCursor\x126\n" +
@@ -1231,8 +1240,9 @@ var file_qgraph_wire_v1_snapshot_proto_goTypes = []any{
 	(*RedoLog)(nil),                  // 13: qgraph.wire.v1.RedoLog
 	(*FunctionDeployment)(nil),       // 14: qgraph.wire.v1.FunctionDeployment
 	(*Placement)(nil),                // 15: qgraph.wire.v1.Placement
-	(*CatalogIndex)(nil),             // 16: qgraph.wire.v1.CatalogIndex
-	(*Schema)(nil),                   // 17: qgraph.wire.v1.Schema
+	(*RemoteCluster)(nil),            // 16: qgraph.wire.v1.RemoteCluster
+	(*CatalogIndex)(nil),             // 17: qgraph.wire.v1.CatalogIndex
+	(*Schema)(nil),                   // 18: qgraph.wire.v1.Schema
 }
 var file_qgraph_wire_v1_snapshot_proto_depIdxs = []int32{
 	0,  // 0: qgraph.wire.v1.SnapshotRequest.step:type_name -> qgraph.wire.v1.SnapshotStep
@@ -1246,16 +1256,17 @@ var file_qgraph_wire_v1_snapshot_proto_depIdxs = []int32{
 	9,  // 8: qgraph.wire.v1.BackupBlock.metadata_objects:type_name -> qgraph.wire.v1.SnapshotObject
 	10, // 9: qgraph.wire.v1.SnapshotObject.counters:type_name -> qgraph.wire.v1.SnapshotCounter
 	15, // 10: qgraph.wire.v1.SnapshotObject.placement:type_name -> qgraph.wire.v1.Placement
-	16, // 11: qgraph.wire.v1.BackupSummary.indexes:type_name -> qgraph.wire.v1.CatalogIndex
-	12, // 12: qgraph.wire.v1.BackupSummary.dropped_index_names:type_name -> qgraph.wire.v1.DroppedIndexNames
-	17, // 13: qgraph.wire.v1.BackupSummary.schemas:type_name -> qgraph.wire.v1.Schema
-	9,  // 14: qgraph.wire.v1.RedoLog.whole_objects:type_name -> qgraph.wire.v1.SnapshotObject
-	9,  // 15: qgraph.wire.v1.RedoLog.bodies:type_name -> qgraph.wire.v1.SnapshotObject
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	16, // 11: qgraph.wire.v1.BackupSummary.source:type_name -> qgraph.wire.v1.RemoteCluster
+	17, // 12: qgraph.wire.v1.BackupSummary.indexes:type_name -> qgraph.wire.v1.CatalogIndex
+	12, // 13: qgraph.wire.v1.BackupSummary.dropped_index_names:type_name -> qgraph.wire.v1.DroppedIndexNames
+	18, // 14: qgraph.wire.v1.BackupSummary.schemas:type_name -> qgraph.wire.v1.Schema
+	9,  // 15: qgraph.wire.v1.RedoLog.whole_objects:type_name -> qgraph.wire.v1.SnapshotObject
+	9,  // 16: qgraph.wire.v1.RedoLog.bodies:type_name -> qgraph.wire.v1.SnapshotObject
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_snapshot_proto_init() }
@@ -1266,6 +1277,7 @@ func file_qgraph_wire_v1_snapshot_proto_init() {
 	file_qgraph_wire_v1_function_proto_init()
 	file_qgraph_wire_v1_index_proto_init()
 	file_qgraph_wire_v1_schema_proto_init()
+	file_qgraph_wire_v1_standby_proto_init()
 	file_qgraph_wire_v1_transaction_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

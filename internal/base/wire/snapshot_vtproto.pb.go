@@ -286,6 +286,7 @@ func (m *BackupSummary) CloneVT() *BackupSummary {
 	r.ClusterId = m.ClusterId
 	r.StartedAt = m.StartedAt
 	r.ObjectCount = m.ObjectCount
+	r.Source = m.Source.CloneVT()
 	r.StateId = m.StateId
 	r.AsOfCursor = m.AsOfCursor
 	r.DroppedIndexNames = m.DroppedIndexNames.CloneVT()
@@ -1127,6 +1128,18 @@ func (m *BackupSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x92
 		}
 	}
+	if m.Source != nil {
+		size, err := m.Source.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe2
+	}
 	if len(m.AsOfCursor) > 0 {
 		i -= len(m.AsOfCursor)
 		copy(dAtA[i:], m.AsOfCursor)
@@ -1602,6 +1615,10 @@ func (m *BackupSummary) SizeVT() (n int) {
 	}
 	l = len(m.AsOfCursor)
 	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Source != nil {
+		l = m.Source.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Indexes) > 0 {
@@ -3623,6 +3640,42 @@ func (m *BackupSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.AsOfCursor = stringValue
+			iNdEx = postIndex
+		case 44:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Source", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Source == nil {
+				m.Source = &RemoteCluster{}
+			}
+			if err := m.Source.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		case 50:
 			if wireType != 2 {

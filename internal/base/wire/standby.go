@@ -48,45 +48,6 @@ func (p *Part) ChangesReplicatedKey() bool {
 	return len(p.Adds) > 0 || slices.ContainsFunc(p.Writes, func(write *Write) bool { return keyspace.IsReplicatedKey(write.Key) })
 }
 
-// SelectHigherFence returns the one with the higher term, or first. Either may be nil.
-func SelectHigherFence(first, second *RemoteCluster) *RemoteCluster {
-	if second.GetTerm() > first.GetTerm() {
-		return second
-	}
-	return first
-}
-
-// DescribeAsRemote returns what another cluster stores about this one.
-func (l *Layout) DescribeAsRemote() *RemoteCluster {
-	remote := &RemoteCluster{Id: l.ClusterId, Term: l.ClusterRole.GetTerm(), FaultTolerance: l.FaultTolerance, AncestorIds: l.AncestorClusterIds}
-	remote.Unfenced = l.ClusterRole.GetSuccession().ListUnfenced()
-	for _, server := range l.Servers {
-		if !l.IsForgotten(server.Id) {
-			remote.Addresses = append(remote.Addresses, server.Address)
-		}
-	}
-	return remote
-}
-
-// ListUnfenced returns copies of the former primaries that the cluster still has to fence, the last one first (R3). s may be nil.
-func (s *Succession) ListUnfenced() (unfenced []*RemoteCluster) {
-	clusters := s.GetEarlierUnfenced()
-	if s.GetFormer() != nil && !s.IsFenced {
-		clusters = slices.Concat([]*RemoteCluster{s.Former}, clusters)
-	}
-	for _, cluster := range clusters {
-		cluster = cluster.CloneVT()
-		cluster.Unfenced, unfenced = nil, append(unfenced, cluster)
-	}
-	return unfenced
-}
-
-// EndFencing removes the cluster with clusterID from ListUnfenced.
-func (s *Succession) EndFencing(clusterID uint64) {
-	s.IsFenced = s.IsFenced || s.Former.GetId() == clusterID
-	s.EarlierUnfenced = slices.DeleteFunc(s.EarlierUnfenced, func(cluster *RemoteCluster) bool { return cluster.Id == clusterID })
-}
-
 // NewDefaultRetention returns the limits that apply unless an operator chooses others.
 func NewDefaultRetention() *ChangeRetention {
 	return &ChangeRetention{MaxAgeMs: uint64(DefaultRetentionAge.Milliseconds()), MaxBytes: DefaultRetentionBytes}

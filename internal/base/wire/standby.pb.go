@@ -115,6 +115,7 @@ type RemoteCluster struct {
 	FaultTolerance uint32                 `protobuf:"varint,4,opt,name=fault_tolerance,json=faultTolerance,proto3" json:"fault_tolerance,omitempty"`
 	AncestorIds    []uint64               `protobuf:"fixed64,5,rep,packed,name=ancestor_ids,json=ancestorIds,proto3" json:"ancestor_ids,omitempty"` // see Layout
 	Unfenced       []*RemoteCluster       `protobuf:"bytes,6,rep,name=unfenced,proto3" json:"unfenced,omitempty"`                                   // the clusters that it still has to fence, without this field
+	Superseded     []*RemoteCluster       `protobuf:"bytes,7,rep,name=superseded,proto3" json:"superseded,omitempty"`                               // only in Layout.fence: the other clusters whose fences this one has replaced
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -191,6 +192,13 @@ func (x *RemoteCluster) GetUnfenced() []*RemoteCluster {
 	return nil
 }
 
+func (x *RemoteCluster) GetSuperseded() []*RemoteCluster {
+	if x != nil {
+		return x.Superseded
+	}
+	return nil
+}
+
 // Pairing lasts from when a cluster becomes a standby until its promotion, or until it is seeded again.
 type Pairing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -260,7 +268,7 @@ func (x *Pairing) GetDiscardsData() bool {
 	return false
 }
 
-// Succession is a promotion of a standby, or of a fenced cluster.
+// Succession is a promotion of a standby, a fenced cluster or a restored one.
 type Succession struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Former          *RemoteCluster         `protobuf:"bytes,1,opt,name=former,proto3" json:"former,omitempty"`
@@ -269,6 +277,8 @@ type Succession struct {
 	FirstCursor     string                 `protobuf:"bytes,4,opt,name=first_cursor,json=firstCursor,proto3" json:"first_cursor,omitempty"`             // set after a planned switch: this cluster's cursor of the same state as last_cursor
 	IsFenced        bool                   `protobuf:"varint,5,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`                     // all but F servers of the former primary have saved the fence, or the operator has forgotten it
 	EarlierUnfenced []*RemoteCluster       `protobuf:"bytes,6,rep,name=earlier_unfenced,json=earlierUnfenced,proto3" json:"earlier_unfenced,omitempty"` // the other clusters that this one still has to fence
+	FencedIds       []uint64               `protobuf:"fixed64,7,rep,packed,name=fenced_ids,json=fencedIds,proto3" json:"fenced_ids,omitempty"`          // the clusters that have left earlier_unfenced
+	IsRestored      bool                   `protobuf:"varint,8,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`               // this cluster has the state of a backup of former
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -343,6 +353,20 @@ func (x *Succession) GetEarlierUnfenced() []*RemoteCluster {
 		return x.EarlierUnfenced
 	}
 	return nil
+}
+
+func (x *Succession) GetFencedIds() []uint64 {
+	if x != nil {
+		return x.FencedIds
+	}
+	return nil
+}
+
+func (x *Succession) GetIsRestored() bool {
+	if x != nil {
+		return x.IsRestored
+	}
+	return false
 }
 
 // ClusterRoleChange replaces a ClusterRole that has the same change_count, and raises that. A repeated copy succeeds
@@ -515,19 +539,22 @@ const file_qgraph_wire_v1_standby_proto_rawDesc = "" +
 	"\apairing\x18\x05 \x01(\v2\x17.qgraph.wire.v1.PairingR\apairing\x12:\n" +
 	"\n" +
 	"succession\x18\x06 \x01(\v2\x1a.qgraph.wire.v1.SuccessionR\n" +
-	"succession\"\xd8\x01\n" +
+	"succession\"\x97\x02\n" +
 	"\rRemoteCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1c\n" +
 	"\taddresses\x18\x03 \x03(\tR\taddresses\x12'\n" +
 	"\x0ffault_tolerance\x18\x04 \x01(\rR\x0efaultTolerance\x12!\n" +
 	"\fancestor_ids\x18\x05 \x03(\x06R\vancestorIds\x129\n" +
-	"\bunfenced\x18\x06 \x03(\v2\x1d.qgraph.wire.v1.RemoteClusterR\bunfenced\"\x9a\x01\n" +
+	"\bunfenced\x18\x06 \x03(\v2\x1d.qgraph.wire.v1.RemoteClusterR\bunfenced\x12=\n" +
+	"\n" +
+	"superseded\x18\a \x03(\v2\x1d.qgraph.wire.v1.RemoteClusterR\n" +
+	"superseded\"\x9a\x01\n" +
 	"\aPairing\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x127\n" +
 	"\aprimary\x18\x02 \x01(\v2\x1d.qgraph.wire.v1.RemoteClusterR\aprimary\x12!\n" +
 	"\ffirst_cursor\x18\x03 \x01(\tR\vfirstCursor\x12#\n" +
-	"\rdiscards_data\x18\x04 \x01(\bR\fdiscardsData\"\x92\x02\n" +
+	"\rdiscards_data\x18\x04 \x01(\bR\fdiscardsData\"\xd2\x02\n" +
 	"\n" +
 	"Succession\x125\n" +
 	"\x06former\x18\x01 \x01(\v2\x1d.qgraph.wire.v1.RemoteClusterR\x06former\x12\x1f\n" +
@@ -536,7 +563,11 @@ const file_qgraph_wire_v1_standby_proto_rawDesc = "" +
 	"\rcurrent_at_ms\x18\x03 \x01(\x03R\vcurrentAtMs\x12!\n" +
 	"\ffirst_cursor\x18\x04 \x01(\tR\vfirstCursor\x12\x1b\n" +
 	"\tis_fenced\x18\x05 \x01(\bR\bisFenced\x12H\n" +
-	"\x10earlier_unfenced\x18\x06 \x03(\v2\x1d.qgraph.wire.v1.RemoteClusterR\x0fearlierUnfenced\"y\n" +
+	"\x10earlier_unfenced\x18\x06 \x03(\v2\x1d.qgraph.wire.v1.RemoteClusterR\x0fearlierUnfenced\x12\x1d\n" +
+	"\n" +
+	"fenced_ids\x18\a \x03(\x06R\tfencedIds\x12\x1f\n" +
+	"\vis_restored\x18\b \x01(\bR\n" +
+	"isRestored\"y\n" +
 	"\x11ClusterRoleChange\x12/\n" +
 	"\x04role\x18\x01 \x01(\v2\x1b.qgraph.wire.v1.ClusterRoleR\x04role\x123\n" +
 	"\x05fence\x18\x02 \x01(\v2\x1d.qgraph.wire.v1.RemoteClusterR\x05fence\"\x95\x02\n" +
@@ -576,16 +607,17 @@ var file_qgraph_wire_v1_standby_proto_depIdxs = []int32{
 	2, // 0: qgraph.wire.v1.ClusterRole.pairing:type_name -> qgraph.wire.v1.Pairing
 	3, // 1: qgraph.wire.v1.ClusterRole.succession:type_name -> qgraph.wire.v1.Succession
 	1, // 2: qgraph.wire.v1.RemoteCluster.unfenced:type_name -> qgraph.wire.v1.RemoteCluster
-	1, // 3: qgraph.wire.v1.Pairing.primary:type_name -> qgraph.wire.v1.RemoteCluster
-	1, // 4: qgraph.wire.v1.Succession.former:type_name -> qgraph.wire.v1.RemoteCluster
-	1, // 5: qgraph.wire.v1.Succession.earlier_unfenced:type_name -> qgraph.wire.v1.RemoteCluster
-	0, // 6: qgraph.wire.v1.ClusterRoleChange.role:type_name -> qgraph.wire.v1.ClusterRole
-	1, // 7: qgraph.wire.v1.ClusterRoleChange.fence:type_name -> qgraph.wire.v1.RemoteCluster
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	1, // 3: qgraph.wire.v1.RemoteCluster.superseded:type_name -> qgraph.wire.v1.RemoteCluster
+	1, // 4: qgraph.wire.v1.Pairing.primary:type_name -> qgraph.wire.v1.RemoteCluster
+	1, // 5: qgraph.wire.v1.Succession.former:type_name -> qgraph.wire.v1.RemoteCluster
+	1, // 6: qgraph.wire.v1.Succession.earlier_unfenced:type_name -> qgraph.wire.v1.RemoteCluster
+	0, // 7: qgraph.wire.v1.ClusterRoleChange.role:type_name -> qgraph.wire.v1.ClusterRole
+	1, // 8: qgraph.wire.v1.ClusterRoleChange.fence:type_name -> qgraph.wire.v1.RemoteCluster
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_standby_proto_init() }

@@ -29,8 +29,9 @@ type dialTarget struct {
 	clusterID uint64 // 0 accepts any cluster, provided that the configured addresses lead to no other
 	// successorAddresses are the addresses at which a cluster that was promoted in place of clusterID is accepted too.
 	successorAddresses []string
-	term               uint64 // of clusterID, when the client last saw it
-	// acceptsRestoredSuccessor is set once a whole search has found no server of clusterID. A restored cluster does not fence that.
+	term               uint64   // of clusterID, when the client last saw it
+	ancestorIDs        []uint64 // the same
+	// acceptsRestoredSuccessor is set once a whole search has found no server of clusterID. A successor without a term does not fence that.
 	acceptsRestoredSuccessor      bool
 	rejectsUnhealthySessionServer bool
 	excludedServer                uint32 // the ID of the server that the client is leaving, or 0
@@ -45,6 +46,7 @@ func (p *Pool) newDialTargetLocked(leaving *Connection) dialTarget {
 		target.clusterID = p.config.ClusterID
 	} else if leaving == nil || leaving.level == accrual.Failed {
 		target.successorAddresses, target.term, target.acceptsRestoredSuccessor = p.config.Addresses, p.term, p.failedSearch != nil
+		target.ancestorIDs = p.ancestorClusterIDs
 	}
 	if leaving != nil {
 		target.rejectsUnhealthySessionServer = leaving.level != accrual.Failed // a session server that answers is left only for a healthy one
@@ -64,7 +66,7 @@ func (c *Connection) CheckSameCluster(welcome *wire.Welcome) error {
 }
 
 func (t dialTarget) checkWelcome(address string, welcome *wire.Welcome) error {
-	isSuccessor := slices.Contains(t.successorAddresses, address) && welcome.Replaces(t.clusterID, t.term) &&
+	isSuccessor := slices.Contains(t.successorAddresses, address) && welcome.Replaces(t.clusterID, t.term, t.ancestorIDs) &&
 		(welcome.Term != 0 || t.acceptsRestoredSuccessor)
 	switch {
 	case welcome.ClusterId == 0 || welcome.ShardCount == 0:

@@ -54,6 +54,7 @@ type FormerPrimary struct {
 	ID         string `json:"id"`
 	IsFenced   bool   `json:"is_fenced"`
 	IsLossless bool   `json:"is_lossless"`
+	IsRestored bool   `json:"is_restored,omitempty"` // this cluster is a promoted restore of its backup
 	// Its transactions after LastCursor are lost. None of them was acknowledged before CurrentAt.
 	LastCursor string    `json:"last_cursor,omitempty"`
 	CurrentAt  time.Time `json:"current_at,omitzero"`
@@ -81,7 +82,9 @@ func summarizeRole(layout *wire.Layout, answers map[uint32]Answer) ClusterRole {
 
 // SummarizeSuccession returns the former primary of last.
 func SummarizeSuccession(last *wire.Succession) *FormerPrimary {
-	former := &FormerPrimary{ID: fmt.Sprintf("%016x", last.Former.Id), IsFenced: last.IsFenced, IsLossless: last.FirstCursor != "", LastCursor: last.LastCursor}
+	former := &FormerPrimary{
+		ID: fmt.Sprintf("%016x", last.Former.Id), IsFenced: last.IsFenced, IsLossless: last.FirstCursor != "", IsRestored: last.IsRestored, LastCursor: last.LastCursor,
+	}
 	if last.CurrentAtMs != 0 {
 		former.CurrentAt = time.UnixMilli(last.CurrentAtMs).UTC()
 	}
@@ -160,7 +163,9 @@ func (r ClusterRole) writeText(text *strings.Builder) {
 // DescribeLoss returns a phrase for the transactions that the promotion has given up.
 func (f *FormerPrimary) DescribeLoss() string {
 	text := "the transactions of cluster " + f.ID + " after cursor " + f.LastCursor
-	if f.LastCursor == "" {
+	if f.IsRestored {
+		text = "the transactions of cluster " + f.ID + " after the restored backup"
+	} else if f.LastCursor == "" {
 		text = "the transactions that cluster " + f.ID + " has committed since its own promotion"
 	}
 	if !f.CurrentAt.IsZero() {

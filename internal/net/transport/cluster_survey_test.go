@@ -19,6 +19,8 @@ func TestSelectCluster(t *testing.T) {
 	primary, unrelated := newAnswer("primary", 1, false), newAnswer("unrelated", 2, false)
 	drill, promoted := newAnswer("drill", 3, false, 1), newAnswer("promoted", 4, true, 1)
 	version2Drill := surveyAnswer{welcome: &wire.Welcome{ClusterId: 5, ReplacedClusterIds: []uint64{1}, BinaryVersion: wire.Version2}}
+	restoredWithoutTerm, itsPromotedStandby := newAnswer("restored", 6, true, 1, 7), newAnswer("standby", 7, true, 6, 1)
+	itsPromotedStandby.welcome.Term = 3
 	silent := surveyAnswer{address: "silent"}
 	localDrill := surveyAnswer{"localhost:7400", "127.0.0.1:7400", drill.welcome}
 	newSilent := func(address, endpoint string) surveyAnswer { return surveyAnswer{address: address, endpoint: endpoint} }
@@ -36,6 +38,7 @@ func TestSelectCluster(t *testing.T) {
 		"version 2 and a silent address":   {[]surveyAnswer{version2Drill, silent}, 0, ErrUnpromotedCopy},
 		"promoted and a silent address":    {[]surveyAnswer{promoted, silent}, 4, nil},
 		"promoted and the former primary":  {[]surveyAnswer{promoted, primary}, 4, nil},
+		"no term, and a later promotion":   {[]surveyAnswer{restoredWithoutTerm, itsPromotedStandby}, 7, nil},
 		"copy on IPv4 of localhost":        {[]surveyAnswer{localDrill, newSilent("localhost:7400", "[::1]:7400")}, 3, nil},
 		"copy and another local port":      {[]surveyAnswer{localDrill, newSilent("localhost:7500", "[::1]:7500")}, 0, ErrUnpromotedCopy},
 		"copy and another IP of its name":  {[]surveyAnswer{localDrill, newSilent("localhost:7400", "127.0.0.2:7400")}, 0, ErrUnpromotedCopy},

@@ -31,6 +31,7 @@ type consumerTable struct {
 	fetchers  *fetcherSet
 	consumers []*consumer // ascending by name, and then by partition
 	isLoaded  bool
+	term      uint64 // the cluster's when the table was loaded; a server may learn of a fence only with the next promotion
 
 	queued          []edit
 	isSynchronizing bool
@@ -49,9 +50,9 @@ func (t *consumerTable) getShard() uint32 {
 	return keyspace.FindShard(keyspace.ConsumerTableKey, uint32(len(t.Process.Layout.Shards)))
 }
 
-// isLeader is false in a standby, whose promotion replaces the stored table without this server.
+// isLeader is false in a standby or a fenced cluster, whose promotion replaces the stored table without this server.
 func (t *consumerTable) isLeader() bool {
-	return t.Routes.FindLeader(t.getShard()) == t.Process.Server && !t.Process.Layout.IsStandby()
+	return t.Routes.FindLeader(t.getShard()) == t.Process.Server && !t.Process.Layout.IsStandby() && !t.Process.Layout.IsFenced()
 }
 
 // findPartitions returns the partitions of a consumer, one element for a consumer without any, or nil.
@@ -75,7 +76,7 @@ func (t *consumerTable) advance() {
 	if !t.isLoaded && t.Process.ChangeRetention == nil {
 		return
 	}
-	if !t.isLeader() {
+	if !t.isLeader() || t.isLoaded && t.term != t.Process.Layout.ClusterRole.GetTerm() {
 		t.replaceConsumers(nil)
 		t.isLoaded = false
 		return
@@ -106,13 +107,13 @@ func (t *consumerTable) queueEdit(apply func(*wire.ConsumerTable) *wire.Failure,
 
 // synchronize runs one transaction for the queued edits.
 func (t *consumerTable) synchronize() {
-	edits := t.queued
+	edits, term := t.queued, t.Process.Layout.ClusterRole.GetTerm()
 	t.queued, t.isSynchronizing, t.synchronizedAt = nil, true, t.Process.Now
 	failures, stored := make([]*wire.Failure, len(edits)), &wire.ConsumerTable{}
 	finish := func(failure *wire.Failure) {
 		if failure == nil {
 			t.replaceConsumers(stored.Consumers)
-			t.isLoaded = true
+			t.isLoaded, t.term = true, term
 		} else {
 			failure = wire.NewFailure(wire.Code_CODE_RETRY, "the table of consumers cannot be stored now: %s", failure.Message)
 		}

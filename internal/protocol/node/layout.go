@@ -62,7 +62,7 @@ func (n *Node) mergeLayout(other *wire.Layout) (isChanged bool) {
 		return false
 	}
 	forgotten := slices.Compact(slices.Sorted(slices.Values(slices.Concat(current.Forgotten, other.Forgotten))))
-	fence := wire.SelectHigherFence(current.Fence, other.Fence)
+	fence := current.MergeFence(other.Fence)
 	if other.Version <= current.Version && len(forgotten) == len(current.Forgotten) && fence == current.Fence {
 		return false
 	}

@@ -34,7 +34,7 @@ func applyRoleChange(layout *wire.Layout, change *wire.ClusterRoleChange) error 
 		return errors.New("the change of the cluster's role has no request ID")
 	case role.RequestId == previous.GetRequestId():
 		return nil
-	case role.ChangeCount != previous.GetChangeCount():
+	case role.ChangeCount != previous.GetChangeCount() || change.Fence != nil && layout.IsFenced():
 		return ErrOutdated
 	case layout.IsRestoring():
 		return errors.New(wire.UnfinishedRestoreMessage)
@@ -55,11 +55,21 @@ func setAncestors(layout *wire.Layout, clusterIDs []uint64) {
 	layout.AncestorClusterIds = ancestors[:min(len(ancestors), wire.MaxAncestorCount)]
 }
 
-// ConfirmFence records that the former primary with clusterID has saved the fence with term. That outdates no request.
-func (c *Controller) ConfirmFence(ctx context.Context, clusterID, term uint64) error {
+// RecordFencing adds rivals to the clusters that get the fence with term. Unless fencedID is 0, it also records that the cluster with
+// that ID has saved the fence. That outdates no request.
+func (c *Controller) RecordFencing(ctx context.Context, term, fencedID uint64, rivals []*wire.RemoteCluster) error {
 	_, err := c.editLayout(ctx, func(layout *wire.Layout) error {
-		if role := layout.ClusterRole; role.GetTerm() == term && role.GetSuccession() != nil {
-			role.Succession.EndFencing(clusterID)
+		succession := layout.ClusterRole.GetSuccession()
+		if layout.ClusterRole.GetTerm() != term || succession == nil {
+			return nil
+		}
+		for _, id := range succession.AddUnfenced(layout.ClusterId, rivals) {
+			if !slices.Contains(layout.AncestorClusterIds, id) { // so that its clients move here
+				setAncestors(layout, append(layout.AncestorClusterIds, id))
+			}
+		}
+		if fencedID != 0 {
+			succession.EndFencing(fencedID)
 		}
 		return nil
 	})

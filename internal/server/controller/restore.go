@@ -26,10 +26,10 @@ func applyRestoreStep(layout *wire.Layout, request *wire.RestoreRequest) error {
 	case layout.IsStandby() || layout.IsFrozen():
 		return errors.New(layout.DescribeRefusal())
 	case request.Step == wire.RestoreStep_RESTORE_STEP_BEGIN:
-		layout.Restore = &wire.Restore{Id: request.Id, IsPromoted: isPromoted}
+		layout.Restore = &wire.Restore{Id: request.Id, IsPromoted: isPromoted, Source: layout.Restore.GetSource()}
 	case request.Step == wire.RestoreStep_RESTORE_STEP_CANCEL:
 		if isCurrent {
-			layout.Restore = &wire.Restore{IsFinished: true, IsPromoted: isPromoted} // without the ID, which may begin again
+			layout.Restore = &wire.Restore{IsFinished: true, IsPromoted: isPromoted, Source: layout.Restore.Source} // without the ID, which may begin again
 		}
 	case request.Step != wire.RestoreStep_RESTORE_STEP_FINISH:
 		return fmt.Errorf("the restore step %d is unknown", request.Step)
@@ -38,7 +38,7 @@ func applyRestoreStep(layout *wire.Layout, request *wire.RestoreRequest) error {
 	case slices.Index(request.AncestorClusterIds, layout.ClusterId) == 0: // its own backup makes the cluster no copy, and undoes no promotion
 		layout.Restore.IsFinished = true
 	default:
-		layout.Restore = &wire.Restore{Id: request.Id, IsFinished: true}
+		layout.Restore = &wire.Restore{Id: request.Id, IsFinished: true, Source: request.Source}
 		setAncestors(layout, request.AncestorClusterIds)
 	}
 	return nil

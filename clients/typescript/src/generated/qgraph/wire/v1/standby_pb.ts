@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file qgraph/wire/v1/standby.proto.
  */
 export const file_qgraph_wire_v1_standby: GenFile = /*@__PURE__*/
-  fileDesc("ChxxZ3JhcGgvd2lyZS92MS9zdGFuZGJ5LnByb3RvEg5xZ3JhcGgud2lyZS52MSKyAQoLQ2x1c3RlclJvbGUSFAoMY2hhbmdlX2NvdW50GAEgASgEEhIKCnJlcXVlc3RfaWQYAiABKAYSDAoEdGVybRgDIAEoBBIRCglpc19wYXVzZWQYBCABKAgSKAoHcGFpcmluZxgFIAEoCzIXLnFncmFwaC53aXJlLnYxLlBhaXJpbmcSLgoKc3VjY2Vzc2lvbhgGIAEoCzIaLnFncmFwaC53aXJlLnYxLlN1Y2Nlc3Npb24inAEKDVJlbW90ZUNsdXN0ZXISCgoCaWQYASABKAYSDAoEdGVybRgCIAEoBBIRCglhZGRyZXNzZXMYAyADKAkSFwoPZmF1bHRfdG9sZXJhbmNlGAQgASgNEhQKDGFuY2VzdG9yX2lkcxgFIAMoBhIvCgh1bmZlbmNlZBgGIAMoCzIdLnFncmFwaC53aXJlLnYxLlJlbW90ZUNsdXN0ZXIicgoHUGFpcmluZxIKCgJpZBgBIAEoBBIuCgdwcmltYXJ5GAIgASgLMh0ucWdyYXBoLndpcmUudjEuUmVtb3RlQ2x1c3RlchIUCgxmaXJzdF9jdXJzb3IYAyABKAkSFQoNZGlzY2FyZHNfZGF0YRgEIAEoCCLJAQoKU3VjY2Vzc2lvbhItCgZmb3JtZXIYASABKAsyHS5xZ3JhcGgud2lyZS52MS5SZW1vdGVDbHVzdGVyEhMKC2xhc3RfY3Vyc29yGAIgASgJEhUKDWN1cnJlbnRfYXRfbXMYAyABKAMSFAoMZmlyc3RfY3Vyc29yGAQgASgJEhEKCWlzX2ZlbmNlZBgFIAEoCBI3ChBlYXJsaWVyX3VuZmVuY2VkGAYgAygLMh0ucWdyYXBoLndpcmUudjEuUmVtb3RlQ2x1c3RlciJsChFDbHVzdGVyUm9sZUNoYW5nZRIpCgRyb2xlGAEgASgLMhsucWdyYXBoLndpcmUudjEuQ2x1c3RlclJvbGUSLAoFZmVuY2UYAiABKAsyHS5xZ3JhcGgud2lyZS52MS5SZW1vdGVDbHVzdGVyIrcBCg9TdGFuZGJ5UHJvZ3Jlc3MSEgoKcGFpcmluZ19pZBgBIAEoBBIUCgx1cGRhdGVfY291bnQYAiABKAQSDgoGY3Vyc29yGAMgASgJEhUKDWN1cnJlbnRfYXRfbXMYBCABKAMSGwoTc2VlZGVkX29iamVjdF9jb3VudBgFIAEoBBINCgVlcnJvchgGIAEoCRIRCglpc19zZWFsZWQYByABKAgSFAoMYWNjZXB0c19sb3NzGAggASgIQjZaNGdpdGh1Yi5jb20vZGFsbW9vci1mcmVpZ2h0L3FncmFwaC9pbnRlcm5hbC9iYXNlL3dpcmViBnByb3RvMw");
+  fileDesc("ChxxZ3JhcGgvd2lyZS92MS9zdGFuZGJ5LnByb3RvEg5xZ3JhcGgud2lyZS52MSKyAQoLQ2x1c3RlclJvbGUSFAoMY2hhbmdlX2NvdW50GAEgASgEEhIKCnJlcXVlc3RfaWQYAiABKAYSDAoEdGVybRgDIAEoBBIRCglpc19wYXVzZWQYBCABKAgSKAoHcGFpcmluZxgFIAEoCzIXLnFncmFwaC53aXJlLnYxLlBhaXJpbmcSLgoKc3VjY2Vzc2lvbhgGIAEoCzIaLnFncmFwaC53aXJlLnYxLlN1Y2Nlc3Npb24izwEKDVJlbW90ZUNsdXN0ZXISCgoCaWQYASABKAYSDAoEdGVybRgCIAEoBBIRCglhZGRyZXNzZXMYAyADKAkSFwoPZmF1bHRfdG9sZXJhbmNlGAQgASgNEhQKDGFuY2VzdG9yX2lkcxgFIAMoBhIvCgh1bmZlbmNlZBgGIAMoCzIdLnFncmFwaC53aXJlLnYxLlJlbW90ZUNsdXN0ZXISMQoKc3VwZXJzZWRlZBgHIAMoCzIdLnFncmFwaC53aXJlLnYxLlJlbW90ZUNsdXN0ZXIicgoHUGFpcmluZxIKCgJpZBgBIAEoBBIuCgdwcmltYXJ5GAIgASgLMh0ucWdyYXBoLndpcmUudjEuUmVtb3RlQ2x1c3RlchIUCgxmaXJzdF9jdXJzb3IYAyABKAkSFQoNZGlzY2FyZHNfZGF0YRgEIAEoCCLyAQoKU3VjY2Vzc2lvbhItCgZmb3JtZXIYASABKAsyHS5xZ3JhcGgud2lyZS52MS5SZW1vdGVDbHVzdGVyEhMKC2xhc3RfY3Vyc29yGAIgASgJEhUKDWN1cnJlbnRfYXRfbXMYAyABKAMSFAoMZmlyc3RfY3Vyc29yGAQgASgJEhEKCWlzX2ZlbmNlZBgFIAEoCBI3ChBlYXJsaWVyX3VuZmVuY2VkGAYgAygLMh0ucWdyYXBoLndpcmUudjEuUmVtb3RlQ2x1c3RlchISCgpmZW5jZWRfaWRzGAcgAygGEhMKC2lzX3Jlc3RvcmVkGAggASgIImwKEUNsdXN0ZXJSb2xlQ2hhbmdlEikKBHJvbGUYASABKAsyGy5xZ3JhcGgud2lyZS52MS5DbHVzdGVyUm9sZRIsCgVmZW5jZRgCIAEoCzIdLnFncmFwaC53aXJlLnYxLlJlbW90ZUNsdXN0ZXIitwEKD1N0YW5kYnlQcm9ncmVzcxISCgpwYWlyaW5nX2lkGAEgASgEEhQKDHVwZGF0ZV9jb3VudBgCIAEoBBIOCgZjdXJzb3IYAyABKAkSFQoNY3VycmVudF9hdF9tcxgEIAEoAxIbChNzZWVkZWRfb2JqZWN0X2NvdW50GAUgASgEEg0KBWVycm9yGAYgASgJEhEKCWlzX3NlYWxlZBgHIAEoCBIUCgxhY2NlcHRzX2xvc3MYCCABKAhCNlo0Z2l0aHViLmNvbS9kYWxtb29yLWZyZWlnaHQvcWdyYXBoL2ludGVybmFsL2Jhc2Uvd2lyZWIGcHJvdG8z");
 
 /**
  * ClusterRole says whether a cluster is a primary or a standby (R1-R4). It needs cluster version 3.
@@ -105,6 +105,13 @@ export type RemoteCluster = Message<"qgraph.wire.v1.RemoteCluster"> & {
    * @generated from field: repeated qgraph.wire.v1.RemoteCluster unfenced = 6;
    */
   unfenced: RemoteCluster[];
+
+  /**
+   * only in Layout.fence: the other clusters whose fences this one has replaced
+   *
+   * @generated from field: repeated qgraph.wire.v1.RemoteCluster superseded = 7;
+   */
+  superseded: RemoteCluster[];
 };
 
 /**
@@ -155,7 +162,7 @@ export const PairingSchema: GenMessage<Pairing> = /*@__PURE__*/
   messageDesc(file_qgraph_wire_v1_standby, 2);
 
 /**
- * Succession is a promotion of a standby, or of a fenced cluster.
+ * Succession is a promotion of a standby, a fenced cluster or a restored one.
  *
  * @generated from message qgraph.wire.v1.Succession
  */
@@ -199,6 +206,20 @@ export type Succession = Message<"qgraph.wire.v1.Succession"> & {
    * @generated from field: repeated qgraph.wire.v1.RemoteCluster earlier_unfenced = 6;
    */
   earlierUnfenced: RemoteCluster[];
+
+  /**
+   * the clusters that have left earlier_unfenced
+   *
+   * @generated from field: repeated fixed64 fenced_ids = 7;
+   */
+  fencedIds: bigint[];
+
+  /**
+   * this cluster has the state of a backup of former
+   *
+   * @generated from field: bool is_restored = 8;
+   */
+  isRestored: boolean;
 };
 
 /**

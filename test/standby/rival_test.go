@@ -1,0 +1,82 @@
+package standby
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/dalmoor-freight/qgraph"
+	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
+	"github.com/dalmoor-freight/qgraph/internal/client/status"
+	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
+)
+
+// startCopy returns a new cluster that has restored a backup of s.
+func (s site) startCopy() site {
+	path := filepath.Join(s.t.TempDir(), "backup")
+	s.expectSuccess("backup", path)
+	restored := site{clustertest.Start(s.t, devcluster.Config{ServerCount: serverCount, FaultTolerance: 1, ShardCount: 3}), s.t}
+	restored.expectSuccess("restore", path)
+	return restored
+}
+
+func startPrimary(t *testing.T) site {
+	primary := site{clustertest.Start(t, devcluster.Config{ServerCount: serverCount, FaultTolerance: 1, ShardCount: 2}), t}
+	primary.expectSuccess("put", "key", "first")
+	return primary
+}
+
+func TestPromotedRestoreFencesItsSource(t *testing.T) {
+	north := startPrimary(t)
+	restored := north.startCopy()
+	restored.expectFailure("still serves", "cluster", "promote")
+	north.expectSuccess("put", "key", "after the refusal")
+
+	north.forEachServer(north.Kill)
+	restored.expectSuccess("cluster", "promote")
+	restored.waitForRole("a term and a warning", func(role status.ClusterRole) bool { return role.Term > 0 && len(role.UnfencedIDs) == 1 })
+	north.forEachServer(north.Restart)
+	north.waitUntilFenced()
+	restored.waitUntilFencesAreConfirmed()
+	north.expectFailure("is fenced", "put", "key", "misdirected")
+	restored.expectValue("key", "first")
+}
+
+func TestPromotedRestoreFencesTheSuccessorOfItsSource(t *testing.T) {
+	north, south, _ := startPair(t)
+	restored := north.startCopy()
+	south.expectSuccess("cluster", "promote")
+	north.waitUntilCurrent()
+	restored.expectFailure("cluster "+south.fetchClusterID()+" still serves", "cluster", "promote")
+	restored.expectSuccess("cluster", "promote", "--accept-loss")
+	south.waitUntilFenced()
+	restored.waitUntilFencesAreConfirmed()
+}
+
+func TestPromotedStandbyOfADrillTakesNoClientOfTheSource(t *testing.T) {
+	north := startPrimary(t)
+	drillStandby := north.startCopy().startStandby()
+	drillStandby.expectSuccess("cluster", "promote", "--accept-loss")
+	drillStandby.waitUntilFencesAreConfirmed()
+	north.expectSuccess("put", "key", "second")
+	client, err := qgraph.Connect(newStepContext(t), qgraph.Config{Addresses: append(north.GetAddresses(), drillStandby.GetAddresses()...)})
+	if err == nil {
+		_ = client.Close()
+		t.Fatal("a client has accepted the addresses of both clusters")
+	}
+	expectText(t, err.Error(), "different clusters")
+}
+
+func TestLaterOfTwoPromotedStandbysFencesTheOther(t *testing.T) {
+	north, south, _ := startPair(t)
+	east := north.startStandby()
+	client := connectClient(t, north, south, east)
+	south.expectSuccess("cluster", "promote", "--accept-loss")
+	south.waitUntilFencesAreConfirmed()
+	waitUntil(t, func() error { return putObject(newStepContext(t), client, "key", "in the south") })
+
+	east.expectSuccess("cluster", "promote", "--accept-loss")
+	south.waitUntilFenced()
+	east.waitUntilFencesAreConfirmed()
+	waitUntil(t, func() error { return putObject(newStepContext(t), client, "key", "in the east") })
+	east.expectValue("key", "in the east")
+}
