@@ -17,9 +17,6 @@ import (
 )
 
 const (
-	// A read has up to maxReadKeyCount keys, and is halved if its objects have over maxReadBytes.
-	maxReadKeyCount = 512
-	maxReadBytes    = 8 << 20
 	// maxConcurrency bounds the reads, and the transactions of the redo log.
 	maxConcurrency = 32
 	// These bound the queued backlog, and so the work that is left for Recover.
@@ -163,6 +160,8 @@ func (a *Applier) buildUpdatesLocked(ctx context.Context, sums []*wire.FeedChang
 		}
 		if sum.IsDeleted {
 			endGroup(object)
+		} else if !sum.IsWritten {
+			omitLargeContent(object)
 		}
 		updates[i] = bulk.Update{SnapshotObject: object, ReplacesCounters: sum.IsDeleted || needsPrevious(sum), HasPlacement: sum.KeepsPlacement || !sum.IsMoved}
 	}
@@ -173,7 +172,7 @@ func (a *Applier) buildUpdatesLocked(ctx context.Context, sums []*wire.FeedChang
 func (a *Applier) applyBacklogLocked(key string, stored *wire.SnapshotObject) *wire.SnapshotObject {
 	update := bulk.Update{SnapshotObject: stored, ReplacesCounters: true}
 	if stored == nil {
-		update.SnapshotObject = &wire.SnapshotObject{Key: key}
+		update.SnapshotObject = &wire.SnapshotObject{Key: key, Content: omittedContent}
 	}
 	result := a.queued.applyTo(a.writing.applyTo(update))
 	if result.IsDeleted || stored == nil && result == update {
@@ -205,7 +204,7 @@ func (a *Applier) writeQueued(ctx context.Context) (cursor string, err error) {
 	} else if taken.segmentCount == 0 {
 		return state.Cursor, nil
 	}
-	err = bulk.WriteUpdates(ctx, a.Session, systemOptions, state.checkFence, taken.updates)
+	err = a.writeUpdates(ctx, state.checkFence, taken.updates)
 
 	a.mutex.Lock()
 	defer a.unlockAfter(&err)
@@ -245,36 +244,6 @@ func (a *Applier) recreateObjectsLocked(ctx context.Context, taken backlog, refu
 		return err
 	}
 	return bulk.WriteUpdates(ctx, a.Session, systemOptions, a.state.checkFence, creations)
-}
-
-// readObjects returns the content and counters of those of keys that exist.
-func (a *Applier) readObjects(ctx context.Context, keys []string) (map[string]*wire.SnapshotObject, error) {
-	objects := make([]*wire.SnapshotObject, len(keys))
-	err := runConcurrently(ctx, (len(keys)+maxReadKeyCount-1)/maxReadKeyCount, func(ctx context.Context, number int) error {
-		start := number * maxReadKeyCount
-		end := min(start+maxReadKeyCount, len(keys))
-		return a.readBatch(ctx, keys[start:end], objects[start:end])
-	})
-	byKey := make(map[string]*wire.SnapshotObject, len(keys))
-	for i, key := range keys {
-		byKey[key] = objects[i]
-	}
-	return byKey, err
-}
-
-// readBatch fills objects, which is parallel to keys.
-func (a *Applier) readBatch(ctx context.Context, keys []string, objects []*wire.SnapshotObject) error {
-	err := bulk.Retry(func() error {
-		return a.Session.Engine.Run(ctx, txn.Options{AllowSystemKeys: true, ReadOnly: true, MaxFetchedBytes: maxReadBytes}, func(tx *txn.Tx) error {
-			read, err := txn.ReadWholeObjects(tx, keys)
-			copy(objects, read)
-			return err
-		})
-	})
-	if middle := len(keys) / 2; errors.Is(err, txn.ErrFetchLimit) && middle > 0 {
-		return errors.Join(a.readBatch(ctx, keys[:middle], objects[:middle]), a.readBatch(ctx, keys[middle:], objects[middle:]))
-	}
-	return err
 }
 
 func runConcurrently(ctx context.Context, count int, run func(ctx context.Context, number int) error) error {

@@ -2,6 +2,7 @@ package changeset_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -12,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
+	"github.com/tidwall/gjson"
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/backup"
 	"github.com/dalmoor-freight/qgraph/internal/admin/changeset"
@@ -111,6 +113,9 @@ func (s *source) changeTruck(tx *txn.Tx, operation int, key, otherKey string) er
 		return err
 	}
 	newValue := fmt.Appendf(nil, `{"plate":%d}`, s.plateCount)
+	if s.plateCount%5 < 2 { // the redo log omits such a content unless it changes
+		newValue = append(newValue, strings.Repeat(" ", 2000)...)
+	}
 	switch {
 	case !objects[0].Exists || operation == 0:
 		return tx.Put(key, newValue)
@@ -282,4 +287,40 @@ func TestRecoverCompletesALogOfTheEarlierFormat(t *testing.T) {
 		t.Fatalf("Recover returned %q and %v, expected the stored cursor", cursor, err)
 	}
 	requireEqualStates(t, readState(t, target), map[string]string{"depot/1": fmt.Sprintf("%q []", log.Bodies[0].Content)})
+}
+
+func TestSegmentOmitsLargeUnchangedContentAndStopsAnEarlierRelease(t *testing.T) {
+	target := connect(t, session.Config{Addresses: startCluster(t, 7)})
+	applier := &changeset.Applier{Session: target}
+	_, err := applier.Recover(t.Context())
+	requireNoError(t, err)
+	value := make([]byte, 500_000)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value) // it never fails
+	content, puts, adds := txn.EncodeContent(value, nil), changeset.NewSet(), changeset.NewSet()
+	puts.Add(&wire.FeedChange{Key: "photo/1", IsWritten: true, Content: content})
+	adds.Add(&wire.FeedChange{Key: "photo/1", Adds: []*wire.CounterDelta{{Counter: "views", Delta: 1}}})
+	requireNoError(t, applier.Apply(t.Context(), puts, "first"))
+	_, err = applier.Append(t.Context(), adds, "second")
+	requireNoError(t, err)
+
+	var objects []txn.Object
+	requireNoError(t, target.Engine.Run(t.Context(), txn.Options{AllowSystemKeys: true}, func(tx *txn.Tx) (err error) {
+		objects, err = tx.GetMany(changeset.StateKey)
+		return err
+	}))
+	state := objects[0].Value
+	if partCount := gjson.GetBytes(state, "segments.0.part_count").Int(); partCount != 1 {
+		t.Errorf("the segment of one add has %d parts, expected 1", partCount)
+	}
+	var earlierFormat struct {
+		PartCount int `json:"part_count"`
+	}
+	if json.Unmarshal(state, &earlierFormat) == nil {
+		t.Errorf("an earlier release reads %s as a state with %d parts", state, earlierFormat.PartCount)
+	}
+	_, err = applier.Recover(t.Context())
+	requireNoError(t, err)
+	if readState(t, target)["photo/1"] != fmt.Sprintf("%q %v", content, []*wire.SnapshotCounter{{Name: "views", Value: 1}}) {
+		t.Error("the object lacks its content or its counter")
+	}
 }

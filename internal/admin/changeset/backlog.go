@@ -51,6 +51,9 @@ func mergeUpdates(earlier, later bulk.Update) bulk.Update {
 		return later
 	}
 	object := &wire.SnapshotObject{Key: later.Key, Content: later.Content, Counters: later.Counters, Placement: later.Placement}
+	if lacksContent(object) {
+		object.Content = earlier.Content
+	}
 	if !later.ReplacesCounters {
 		object.Counters = earlier.Counters
 	}

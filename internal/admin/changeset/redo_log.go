@@ -63,20 +63,30 @@ func (s segment) formatPartKey(partIndex int) string {
 	return fmt.Sprintf("%s/%d/%d", StateKey, s.Number, partIndex)
 }
 
-func readState(tx *txn.Tx) (applierState, error) {
-	// An earlier format has at most one segment and one reservation, with the numbers 0 and 1.
-	var stored struct {
-		applierState
-		LogNumber     uint64 `json:"log_number"`
-		PartCount     int    `json:"part_count"`
-		NextPartCount int    `json:"next_part_count"`
+// storedState has the members of an earlier format too. That has at most one segment and one reservation, with the numbers 0 and 1.
+type storedState struct {
+	applierState
+	LogNumber     uint64 `json:"log_number,omitempty"`
+	PartCount     any    `json:"part_count,omitempty"`
+	NextPartCount int    `json:"next_part_count,omitempty"`
+}
+
+func encodeState(state applierState) ([]byte, error) {
+	stored := storedState{applierState: state}
+	if len(state.Segments) > 0 { // a command of version 3 would skip them, and fails unless this member is a number
+		stored.PartCount = "see segments"
 	}
+	return json.Marshal(stored)
+}
+
+func readState(tx *txn.Tx) (applierState, error) {
+	var stored storedState
 	objects, err := tx.GetMany(StateKey)
 	if err == nil && objects[0].Exists {
 		err = json.Unmarshal(objects[0].Value, &stored)
 	}
-	if stored.PartCount > 0 {
-		stored.Segments = []segment{{stored.LogNumber % 2, stored.PartCount}}
+	if partCount, _ := stored.PartCount.(float64); partCount > 0 {
+		stored.Segments = []segment{{stored.LogNumber % 2, int(partCount)}}
 	}
 	if stored.NextPartCount > 0 {
 		stored.Reserved = segment{(stored.LogNumber + 1) % 2, stored.NextPartCount}
@@ -144,7 +154,7 @@ func (a *Applier) changeStateLocked(ctx context.Context, change func(*applierSta
 		if next.ChangeCount++; next.Fence != previous.Fence {
 			err = errors.Join(err, tx.Put(fenceKey, strconv.AppendUint(nil, next.Fence, 10)))
 		}
-		value, encodingErr := json.Marshal(next)
+		value, encodingErr := encodeState(next)
 		return errors.Join(err, encodingErr, tx.Put(StateKey, value))
 	})
 	if err == nil {

@@ -1,12 +1,15 @@
 package standby
 
 import (
+	"context"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/net/transport"
 )
 
@@ -70,4 +73,44 @@ func TestSwitchDoesNotOverrideAFenceThatArrivesDuringItsPause(t *testing.T) {
 	if !errors.Is(err, errRoleOutdated) {
 		t.Errorf("the fence of the switch returned %v, expected %v", err, errRoleOutdated)
 	}
+}
+
+// failingRuntime has no server once hasFailed is set.
+type failingRuntime struct {
+	txn.Runtime
+	hasFailed *atomic.Bool
+}
+
+func (r failingRuntime) Call(ctx context.Context, request *wire.Request, options txn.CallOptions) (*wire.Response, bool, error) {
+	if r.hasFailed.Load() {
+		return nil, false, txn.ErrUnavailable
+	}
+	return r.Runtime.Call(ctx, request, options)
+}
+
+func TestPauseEndsInTimeIfTheStandbyFailsAfterTheLastCut(t *testing.T) {
+	north, south := startPair(t)
+	var hasFailed atomic.Bool
+	config := south.config
+	config.WrapRuntime = func(inner txn.Runtime) txn.Runtime { return failingRuntime{inner, &hasFailed} }
+	failing, err := Connect(t.Context(), config)
+	requireNoError(t, err)
+	defer failing.Close()
+	interrupted := newSwitch(t, failing)
+	interrupted.primary = north
+	hasFailed.Store(true)
+
+	current := &replicator{progress: newProgressTracker(&wire.StandbyProgress{Cursor: "~"})} // it follows every cursor
+	startedAt := time.Now()
+	if err := interrupted.prepareHandover(t.Context(), current, new(handover)); err == nil || time.Since(startedAt) > 4*pauseTimeout {
+		t.Errorf("the pause has ended with %v after %v, expected an error after %v", err, time.Since(startedAt), pauseTimeout)
+	}
+}
+
+func TestInitializeStoresThePrimarysCurrentAddresses(t *testing.T) {
+	north, south := startPair(t)
+	_, err := south.changePairedRole(t.Context(), requireLayout(t, south), func(_ *wire.Layout, role *wire.ClusterRole) { role.Pairing.Primary.Addresses = nil })
+	requireNoError(t, err)
+	requireNoError(t, Initialize(t.Context(), south, north, false))
+	requirePromotion(t, south, plannedOptions)
 }

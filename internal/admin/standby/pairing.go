@@ -31,6 +31,9 @@ func Initialize(ctx context.Context, target, primary *Cluster, discardsData bool
 	case primaryLayout.RefusesWrites():
 		return fmt.Errorf("cluster %016x is no primary: %s", primary.ID, primaryLayout.DescribeRefusal())
 	case !discardsData && layout.ClusterRole.GetPairing().GetPrimary().GetId() == primary.ID:
+		if err := target.storePrimary(ctx, layout, primaryLayout.DescribeAsRemote()); err != nil { // its addresses may have changed
+			return err
+		}
 		return controlStore{Cluster: target, pairing: layout.ClusterRole.Pairing}.createControl(ctx)
 	case !discardsData && isRetired:
 		return fmt.Errorf("%s; add --discard-data to replace its objects with those of cluster %016x", layout.DescribeRefusal(), primary.ID)

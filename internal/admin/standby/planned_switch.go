@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// catchUpTimeout bounds the wait for the standby and the consumers before the pause, and pauseTimeout that during it.
+	// catchUpTimeout bounds the wait for the standby and the consumers before the pause, and pauseTimeout the pause.
 	catchUpTimeout = 20 * time.Second
 	pauseTimeout   = 15 * time.Second
 	// consumerTimeout is how long a switch with PromotionOptions.ExpiresConsumers waits for a consumer.
@@ -123,17 +123,17 @@ func (p *plannedSwitch) fencePrimary(ctx context.Context, layout *wire.Layout) e
 
 // prepareHandover takes the rest of step 2, and step 3. It stores found with its CompleteConsumers.
 func (p *plannedSwitch) prepareHandover(ctx context.Context, started *replicator, found *handover) error {
-	cutCtx, cancel := context.WithTimeout(ctx, pauseTimeout)
+	ctx, cancel := context.WithTimeout(ctx, pauseTimeout)
 	defer cancel()
-	cut, err := p.primary.takeCut(cutCtx)
+	cut, err := p.primary.takeCut(ctx)
 	if err != nil {
 		return fmt.Errorf("take the primary's last cut: %w", err)
 	}
 	if found.CompleteConsumers, err = p.waitForReaders(ctx, started, cut, pauseTimeout); err != nil {
 		return err
 	}
-	if err := p.checkIndexes(cutCtx); err != nil && cutCtx.Err() == nil {
-		return err
+	if err := p.checkIndexes(ctx); err != nil {
+		return fmt.Errorf("compare the indexes of the two clusters within %v: %w", pauseTimeout, err)
 	}
 	return p.store.editControl(ctx, func(_ *txn.Tx, stored *control) error {
 		if stored.Handover != nil && stored.Handover.PauseCount > found.PauseCount {

@@ -183,7 +183,7 @@ func (s controlStore) sealStandby(ctx context.Context, confirmed *handover, repo
 			stored.Phase, stored.Promotion = phaseSealed, &promotion{IsLossless: confirmed != nil}
 		case confirmed != nil && !stored.Promotion.IsLossless:
 			return s.newUnacceptedLossError()
-		case confirmed == nil && stored.Promotion.IsLossless:
+		case confirmed == nil: // a command of version 3 has cleared IsLossless without expiring the consumers
 			if stored.Promotion.IsLossless = false; stored.Promotion.FirstCursor != "" {
 				expired, err = adoptConsumers(tx, nil, "")
 			}
