@@ -76,11 +76,15 @@ func (w *transferWorker) recordCommit() {
 
 // startTransferLoad gives every server a client, so that any failure hits a session server.
 func startTransferLoad(t *testing.T, local *devcluster.Cluster) *transferLoad {
+	return startTransferLoadAt(t, local.GetAddresses())
+}
+
+func startTransferLoadAt(t *testing.T, addresses []string) *transferLoad {
 	ctx, cancel := context.WithCancel(t.Context())
 	load := &transferLoad{cancel: cancel}
 	t.Cleanup(load.waitGroup.Wait)
 	for index := range workerCount {
-		worker, client := &transferWorker{name: "worker/" + strconv.Itoa(index)}, connectTo(t, local, index%len(local.GetServers()))
+		worker, client := &transferWorker{name: "worker/" + strconv.Itoa(index)}, connect(t, qgraph.Config{Addresses: []string{addresses[index%len(addresses)]}})
 		load.workers = append(load.workers, worker)
 		load.waitGroup.Go(func() {
 			for random := rand.New(rand.NewPCG(uint64(index), 0)); !load.stopping.Load(); {

@@ -5,9 +5,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tidwall/gjson"
+
+	"github.com/dalmoor-freight/qgraph/internal/net/auth"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 func (r commandRunner) waitForStandbyCursor() {
@@ -81,4 +86,22 @@ func TestStandbyHasEveryKindOfMetadata(t *testing.T) {
 	primary.mustRun("cluster", "promote", "--accept-loss")
 	primary.expectOutput(`^red\n$`, "get", "truck/1")
 	waitUntil(t, func() error { return seeded.checkFailure("is fenced", "get", "truck/1") })
+}
+
+func TestRevokedAdministratorCannotPromoteAFencedCluster(t *testing.T) {
+	authority := newFleetAuthority(t)
+	former, successor := authority.startCluster(t), authority.startCluster(t)
+	successor.mustRun("standby", "init", "--primary", former.address)
+	stopFollower := startBackground(t, exec.Command(successor.binary, successor.listArguments("standby", "follow")...))
+	successor.waitForStandbyCursor()
+	requireNoError(t, stopFollower(syscall.SIGTERM))
+	successor.mustRun("cluster", "promote")
+
+	revoked := former
+	var err error
+	revoked.token, err = authority.IssueToken("erin", auth.Rights{Admin: true}, time.Hour)
+	requireNoError(t, err)
+	revoked.mustRun("status")
+	requireNoError(t, successor.changeRevocation("revoke", "erin"))
+	knownbug.ExpectFailure(t, revoked.checkFailure("is revoked", "cluster", "promote", "--accept-loss"))
 }

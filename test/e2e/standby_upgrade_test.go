@@ -1,8 +1,8 @@
 package e2e
 
 import (
-	"context"
 	"fmt"
+	"os"
 	"os/exec"
 	"strings"
 	"syscall"
@@ -12,7 +12,6 @@ import (
 
 	"github.com/dalmoor-freight/qgraph"
 	"github.com/dalmoor-freight/qgraph/internal/admin/changeset"
-	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/session"
@@ -20,64 +19,28 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
 )
 
-// releasedSite is a cluster that the released binary has created. servers replace the processes of Cluster in an upgrade.
-type releasedSite struct {
-	*devcluster.Cluster
-	t       *testing.T
-	servers serverProcesses
-}
-
-// startReleasedPair returns a primary and its standby, which no follower has seeded yet.
-func startReleasedPair(t *testing.T) (primary, standby releasedSite) {
+// startReleasedPair returns a primary, its seeded standby, and their follower.
+func startReleasedPair(t *testing.T) (primary, standby releasedSite, follower *os.Process) {
 	if skipWithoutReleaseBinary(t); getReleaseVersion() < wire.Version3 {
 		t.Skip("the release has no standby")
 	}
-	startSite := func(shardCount int) releasedSite {
-		local, err := devcluster.Start(newStepContext(t), devcluster.Config{
-			Binary: *releaseBinary, Directory: t.TempDir(), ServerCount: 3, FaultTolerance: 1, ShardCount: shardCount, MemoryBytes: 128 << 20,
-		})
-		requireNoError(t, err)
-		t.Cleanup(func() { _ = local.Stop() })
-		return releasedSite{local, t, newServerProcesses(t, local.GetAddresses())}
-	}
-	primary, standby = startSite(8), startSite(5)
-	standby.runReleased("standby", "init", "--primary", strings.Join(primary.GetAddresses(), ","))
-	return primary, standby
+	primary, standby = startReleasedSite(t), startReleasedSite(t)
+	primary.runReleased("put", "key", "first")
+	standby.runReleased("standby", "init", "--primary", strings.Join(primary.servers.listAddresses(), ","))
+	follower = standby.startCommand(*releaseBinary, "standby", "follow")
+	standby.waitForPhase("following")
+	return primary, standby, follower
 }
 
-func (s releasedSite) newCommand(ctx context.Context, binary string, arguments ...string) *exec.Cmd {
-	return exec.CommandContext(ctx, binary, append(arguments, s.servers.formatAddressFlag())...)
-}
-
-func (s releasedSite) runReleased(arguments ...string) {
-	s.t.Helper()
-	if output, err := s.newCommand(newStepContext(s.t), *releaseBinary, arguments...).CombinedOutput(); err != nil {
-		s.t.Fatalf("the released qgraph %q: %v\n%s", arguments, err, output)
-	}
-}
-
-// startCommand returns a function that kills the command.
-func (s releasedSite) startCommand(binary string, arguments ...string) (command *exec.Cmd, kill func()) {
-	command = s.newCommand(s.t.Context(), binary, arguments...)
-	stop := startBackground(s.t, command)
-	return command, func() { _ = stop(syscall.SIGKILL) } // the error is the signal
-}
-
-// upgradeServers calls afterRestart whenever the cluster is ready again.
-func (s releasedSite) upgradeServers(afterRestart func()) {
-	for index, server := range s.servers {
-		requireNoError(s.t, s.Terminate(index))
-		server.dataDirectory = s.GetServers()[index].DataDirectory
-		server.start(s.t)
-		s.servers.waitUntilReady(s.t)
-		afterRestart()
-	}
-	waitForLatestVersion(s.t, s.GetAddresses()...)
+func (s releasedSite) startCommand(binary string, arguments ...string) *os.Process {
+	command := exec.Command(binary, append(arguments, s.servers.formatAddressFlag())...)
+	startBackground(s.t, command)
+	return command.Process
 }
 
 // connectToState returns a function that reads a member of a system object of the standby.
 func (s releasedSite) connectToState() (readMember func(key, path string) gjson.Result) {
-	connected, err := session.Connect(newStepContext(s.t), session.Config{Addresses: s.GetAddresses(), IsMaintenance: true})
+	connected, err := session.Connect(newStepContext(s.t), session.Config{Addresses: s.servers.listAddresses(), IsMaintenance: true})
 	requireNoError(s.t, err)
 	s.t.Cleanup(connected.Close)
 	return func(key, path string) (member gjson.Result) {
@@ -117,35 +80,40 @@ func (s releasedSite) promoteWithoutLoss() {
 	})
 }
 
-func TestRollingUpgradeOfStandby(t *testing.T) {
-	north, south := startReleasedPair(t)
-	load := startTransferLoad(t, north.Cluster)
-	follower, killFollower := south.startCommand(*releaseBinary, "standby", "follow")
-	south.waitForPhase("following")
-	for _, site := range []releasedSite{south, north} {
-		site.upgradeServers(func() { load.awaitProgress(t) })
+// killDuringWindow kills follower after it has stored a window, and before it has written all its objects.
+func (s releasedSite) killDuringWindow(follower *os.Process) {
+	readMember := s.connectToState()
+	hasWindow := func() bool { return readMember(changeset.StateKey, "part_count").Int() > 0 }
+	for ctx := newStepContext(s.t); ; requireNoError(s.t, ctx.Err()) {
+		if !hasWindow() {
+			continue
+		}
+		if requireNoError(s.t, follower.Signal(syscall.SIGSTOP)); hasWindow() {
+			requireNoError(s.t, follower.Kill())
+			return
+		}
+		requireNoError(s.t, follower.Signal(syscall.SIGCONT))
 	}
+}
 
-	readMember := south.connectToState()
-	waitUntil(t, func() error {
-		hasWindow := func() bool { return readMember(changeset.StateKey, "part_count").Int() > 0 }
-		for ctx := newStepContext(t); !hasWindow(); {
-			requireNoError(t, ctx.Err())
+func TestRollingUpgradeOfStandby(t *testing.T) {
+	north, south, follower := startReleasedPair(t)
+	load, newBinary := startTransferLoadAt(t, north.servers.listAddresses()), clustertest.BuildBinary(t)
+	for index := range north.servers {
+		if index == len(north.servers)-1 { // the released follower needs cluster version 3
+			south.killDuringWindow(follower)
+			south.startCommand(newBinary, "standby", "follow")
 		}
-		if requireNoError(t, follower.Process.Signal(syscall.SIGSTOP)); hasWindow() {
-			return nil
+		for _, site := range []releasedSite{south, north} {
+			server := site.servers[index]
+			requireNoError(t, server.stop(syscall.SIGTERM))
+			server.binary = newBinary
+			server.start(t)
+			site.servers.waitUntilReady(t)
+			load.awaitProgress(t)
 		}
-		requireNoError(t, follower.Process.Signal(syscall.SIGCONT))
-		return fmt.Errorf("process %d has finished its window", follower.Process.Pid)
-	})
-	killFollower()
-	south.startCommand(clustertest.BuildBinary(t), "standby", "follow")
-	waitUntil(t, func() error {
-		if !readMember(changeset.StateKey, "fence").Exists() {
-			return fmt.Errorf("the new follower has not taken over %q", changeset.StateKey)
-		}
-		return nil
-	})
+	}
+	waitForLatestVersion(t, append(north.servers.listAddresses(), south.servers.listAddresses()...)...)
 	load.awaitProgress(t)
 	load.stopping.Store(true)
 	load.waitGroup.Wait()
@@ -154,44 +122,36 @@ func TestRollingUpgradeOfStandby(t *testing.T) {
 	}
 
 	south.promoteWithoutLoss()
-	load.verify(t, connect(t, qgraph.Config{Addresses: south.GetAddresses()}))
+	load.verify(t, connect(t, qgraph.Config{Addresses: south.servers.listAddresses()}))
 	north.waitForPhase("following")
 	north.promoteWithoutLoss()
-	load.verify(t, connect(t, qgraph.Config{Addresses: north.GetAddresses()}))
+	load.verify(t, connect(t, qgraph.Config{Addresses: north.servers.listAddresses()}))
 }
 
 func TestRollingUpgradeOfStandbyThatIsSealed(t *testing.T) {
-	north, south := startReleasedPair(t)
-	north.runReleased("put", "key", "first")
-	_, killFollower := south.startCommand(*releaseBinary, "standby", "follow")
-	south.waitForPhase("following")
-	killFollower()
+	_, south, follower := startReleasedPair(t)
+	requireNoError(t, follower.Kill())
 	// The command then waits for this server's timeout when it publishes the metadata, which follows the seal.
-	requireNoError(t, south.Pause(2))
-	_, killPromotion := south.startCommand(*releaseBinary, "cluster", "promote")
+	paused := south.servers[2].command.Process
+	requireNoError(t, paused.Signal(syscall.SIGSTOP))
+	promotion := south.startCommand(*releaseBinary, "cluster", "promote")
 	south.waitForPhase("sealed")
-	killPromotion()
-	requireNoError(t, south.Resume(2))
+	requireNoError(t, promotion.Kill())
+	requireNoError(t, paused.Signal(syscall.SIGCONT))
 
-	south.upgradeServers(func() {})
+	south.upgradeServers(clustertest.BuildBinary(t))
 	south.promoteWithoutLoss()
 	expectOutput(t, "first\n", "get", "key", south.servers.formatAddressFlag())
 }
 
 func TestRollingUpgradeOfStandbyWithAPendingFence(t *testing.T) {
-	north, south := startReleasedPair(t)
-	south.startCommand(*releaseBinary, "standby", "follow")
-	south.waitForPhase("following")
-	for index := range north.servers {
-		requireNoError(t, north.Kill(index))
-	}
+	north, south, _ := startReleasedPair(t)
+	north.servers.kill()
 	south.runReleased("cluster", "promote", "--accept-loss")
-	south.upgradeServers(func() {})
-	for index := range north.servers {
-		requireNoError(t, north.Restart(index))
-	}
+	south.upgradeServers(clustertest.BuildBinary(t))
+	north.servers.start(t)
 	waitUntil(t, func() error {
-		if role := getStatusReport(t, south.GetAddresses()[0]).Role; !role.Former.IsFenced {
+		if role := getStatusReport(t, south.servers.listAddresses()[0]).Role; !role.Former.IsFenced {
 			return fmt.Errorf("the former primary is %+v, expected a fenced one", role.Former)
 		}
 		return nil

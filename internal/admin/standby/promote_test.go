@@ -52,6 +52,12 @@ func startCluster(t *testing.T) *Cluster {
 func startPair(t *testing.T) (primary, standby *Cluster) {
 	primary, standby = startCluster(t), startCluster(t)
 	requireNoError(t, Initialize(t.Context(), standby, primary, false))
+	waitUntilSeeded(t, standby)
+	return primary, standby
+}
+
+// waitUntilSeeded runs a follower meanwhile.
+func waitUntilSeeded(t *testing.T, standby *Cluster) {
 	var follower sync.WaitGroup
 	defer follower.Wait()
 	ctx, cancel := context.WithCancel(t.Context())
@@ -63,7 +69,6 @@ func startPair(t *testing.T) (primary, standby *Cluster) {
 		stored, _, err = store.fetchState(ctx)
 		requireNoError(t, err)
 	}
-	return primary, standby
 }
 
 func requireLayout(t *testing.T, cluster *Cluster) *wire.Layout {

@@ -25,11 +25,12 @@ const (
 type ClusterRole struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ChangeCount   uint64                 `protobuf:"varint,1,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
-	RequestId     uint64                 `protobuf:"fixed64,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"` // of the last ClusterRoleChange
-	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`                             // each promotion takes its Unix time in ms, or one above all that it knows of
-	IsPaused      bool                   `protobuf:"varint,4,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`     // a planned switch has begun: no replicated object changes, but reads and the feed are served
-	Pairing       *Pairing               `protobuf:"bytes,5,opt,name=pairing,proto3" json:"pairing,omitempty"`                        // set if and only if the cluster is a standby
-	Succession    *Succession            `protobuf:"bytes,6,opt,name=succession,proto3" json:"succession,omitempty"`                  // the cluster's last promotion
+	RequestId     uint64                 `protobuf:"fixed64,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`      // of the last ClusterRoleChange
+	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`                                  // each promotion takes its Unix time in ms, or one above all that it knows of
+	IsPaused      bool                   `protobuf:"varint,4,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`          // a planned switch has begun: no replicated object changes, but reads and the feed are served
+	Pairing       *Pairing               `protobuf:"bytes,5,opt,name=pairing,proto3" json:"pairing,omitempty"`                             // set if and only if the cluster is a standby
+	Succession    *Succession            `protobuf:"bytes,6,opt,name=succession,proto3" json:"succession,omitempty"`                       // the cluster's last promotion
+	DiscardedAt   uint64                 `protobuf:"varint,7,opt,name=discarded_at,json=discardedAt,proto3" json:"discarded_at,omitempty"` // the cluster time of the last Pairing with discards_data; an earlier commit may be lost
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -104,6 +105,13 @@ func (x *ClusterRole) GetSuccession() *Succession {
 		return x.Succession
 	}
 	return nil
+}
+
+func (x *ClusterRole) GetDiscardedAt() uint64 {
+	if x != nil {
+		return x.DiscardedAt
+	}
+	return 0
 }
 
 // RemoteCluster is what a cluster knows of the other one.
@@ -529,7 +537,7 @@ var File_qgraph_wire_v1_standby_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_standby_proto_rawDesc = "" +
 	"\n" +
-	"\x1cqgraph/wire/v1/standby.proto\x12\x0eqgraph.wire.v1\"\xef\x01\n" +
+	"\x1cqgraph/wire/v1/standby.proto\x12\x0eqgraph.wire.v1\"\x92\x02\n" +
 	"\vClusterRole\x12!\n" +
 	"\fchange_count\x18\x01 \x01(\x04R\vchangeCount\x12\x1d\n" +
 	"\n" +
@@ -539,7 +547,8 @@ const file_qgraph_wire_v1_standby_proto_rawDesc = "" +
 	"\apairing\x18\x05 \x01(\v2\x17.qgraph.wire.v1.PairingR\apairing\x12:\n" +
 	"\n" +
 	"succession\x18\x06 \x01(\v2\x1a.qgraph.wire.v1.SuccessionR\n" +
-	"succession\"\x97\x02\n" +
+	"succession\x12!\n" +
+	"\fdiscarded_at\x18\a \x01(\x04R\vdiscardedAt\"\x97\x02\n" +
 	"\rRemoteCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1c\n" +

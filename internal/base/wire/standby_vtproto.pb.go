@@ -32,6 +32,7 @@ func (m *ClusterRole) CloneVT() *ClusterRole {
 	r.IsPaused = m.IsPaused
 	r.Pairing = m.Pairing.CloneVT()
 	r.Succession = m.Succession.CloneVT()
+	r.DiscardedAt = m.DiscardedAt
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -211,6 +212,11 @@ func (m *ClusterRole) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DiscardedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiscardedAt))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Succession != nil {
 		size, err := m.Succession.MarshalToSizedBufferVT(dAtA[:i])
@@ -686,6 +692,9 @@ func (m *ClusterRole) SizeVT() (n int) {
 		l = m.Succession.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.DiscardedAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiscardedAt))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1017,6 +1026,25 @@ func (m *ClusterRole) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiscardedAt", wireType)
+			}
+			m.DiscardedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiscardedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -40,6 +40,10 @@ func (t *Table) Recover(vote participant.UndecidedVote) (hasStarted bool) {
 // never seals, because a client's participant list cannot be trusted.
 func (t *Table) Resolve(request *wire.ResolveRequest, reply func(*wire.Response)) {
 	t.process.Counters.Resolves++
+	if request.AttemptTime < t.process.Layout.ClusterRole.GetDiscardedAt() { // its record may have outlasted its effect
+		reply(&wire.Response{Failure: wire.NewFailure(wire.Code_CODE_OUTCOME_EXPIRED, "the cluster has been seeded since the attempt, so its outcome is unknown")})
+		return
+	}
 	r := t.addRow(t.process.DrawID(), wire.AttemptID{Time: request.AttemptTime, Nonce: request.AttemptNonce}, slices.Sorted(slices.Values(request.Participants)))
 	r.role, r.reply, r.retainingShard = roleResolver, reply, request.Participants[0]
 	t.startDecisionRequest(r, phaseRequestingDecision, wire.DecisionRequestKind_DECISION_REQUEST_KIND_PROBE)

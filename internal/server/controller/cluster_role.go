@@ -14,7 +14,7 @@ import (
 func (c *Controller) changeClusterRole(ctx context.Context, change *wire.ClusterRoleChange) (*wire.Layout, error) {
 	var refusal error
 	layout, err := c.editLayout(ctx, func(layout *wire.Layout) error {
-		refusal = applyRoleChange(layout, change)
+		refusal = applyRoleChange(layout, change, c.Node.GetClusterTime())
 		return nil
 	})
 	if err != nil {
@@ -27,7 +27,7 @@ func (c *Controller) changeClusterRole(ctx context.Context, change *wire.Cluster
 }
 
 // applyRoleChange leaves layout as it is if it fails.
-func applyRoleChange(layout *wire.Layout, change *wire.ClusterRoleChange) error {
+func applyRoleChange(layout *wire.Layout, change *wire.ClusterRoleChange, clusterTime uint64) error {
 	previous, role := layout.ClusterRole, change.Role.CloneVT()
 	switch {
 	case role.GetRequestId() == 0:
@@ -42,6 +42,9 @@ func applyRoleChange(layout *wire.Layout, change *wire.ClusterRoleChange) error 
 		return fmt.Errorf("a standby needs cluster version %d; upgrade every server first", wire.Version3)
 	}
 	role.ChangeCount++
+	if role.Pairing.GetDiscardsData() && role.Pairing.Id != previous.GetPairing().GetId() {
+		role.DiscardedAt = clusterTime
+	}
 	layout.ClusterRole, layout.Fence = role, wire.SelectHigherFence(layout.Fence, change.Fence)
 	if former := role.Succession.GetFormer(); role.Term > previous.GetTerm() && former != nil {
 		setAncestors(layout, append([]uint64{former.Id}, former.AncestorIds...))
