@@ -31,7 +31,7 @@ The cause is the same each time: a standby copies objects, and counts everything
 | catalog version in a client's prefixes | equal by counting | a cluster with ancestors mixes its ID in, so released clients are safe too | `TestPrefixesOfTheFormerPrimaryAreReplaced` |
 | index ID in a page cursor | refused | replaced by a hash of the definition | `TestPageCursorContinuesAfterASwitch`, `TestCursorBelongsToTheDefinitionOfItsIndex` |
 | index ID in a wait or a repeated drop | taken for another index | the response has the cluster's ID, and the call fails as unavailable | `TestWaitForAnIndexEndsInAnotherCluster`, `scripted.test.ts` |
-| version of the metadata and functions | each cluster's own | a session sends all copies of a change to one cluster | none |
+| version of the metadata and functions | each cluster's own | a session or command sends all copies of a change to one cluster | none |
 | shard number in a load | indexed the other cluster's routes | is a hint, and is ignored beyond the shard count | `TestImportContinuesInAClusterWithFewerShards` |
 | shard count of a transaction, call, snapshot or watch | each is tied to a cluster ID | unchanged: fails as unavailable | |
 | attempt ID | has the cluster's ID | unchanged: `Resolve` fails | |
@@ -61,6 +61,9 @@ A wrong guess: that released commands would only fail to parse the new cursors. 
 A released `cluster promote` would have taken its standby for complete, and a released archive would have put a full backup before changes that it contains.
 So a cluster that has jumped refuses their snapshots.
 
+The tests in `test/standby` failed on the commit before the fix, except that of the lag, which guards the fix itself. A patched simulator passed 600 seeds,
+half of which started with a jump, with 186 further jumps at changes of the layout. That patch is not kept.
+
 ## What remains
 
 - Lost commits are ordered by wall clocks, as terms are. If the command's clock is wrong by over three quarters of the time since the last promotion, a lost commit may have a higher cursor than a new one.
@@ -69,10 +72,10 @@ So a cluster that has jumped refuses their snapshots.
 - An unplanned promotion of a standby that still has cluster version 3 jumps only with its upgrade. A planned switch is refused until then.
 - A page cursor from before cluster version 4 has the index's ID, so another cluster or a rebuilt index refuses it.
 - A backup of 65449ab has no dropped names of indexes.
-- `qgraph function` tries each address in turn. With those of both clusters, a change whose response is lost during a switch can apply in both.
 
 ## Cost
 
 - Formats: see [cursors](../docs/formats.md#change-log). Versions of a cluster that has jumped have 15 or 16 digits, below 2^53, and take 7 or 8 bytes as varints instead of 4 to 7.
 - `standby follow`, `backup`, `export` and `cluster promote` of 65449ab fail against such a cluster.
-- A vote reads the last jump. A request about indexes reads the registry once more in a promoted cluster, and a commit there has up to 9 more bytes if there is an index or a schema. None of that was timed.
+- A vote reads the last jump: 4 to 5 ns, with 0, 1 or 64 jumps. A later cursor took 330 ns to format, and an earlier one 229 ns, in one run on a shared machine.
+- A request about indexes reads the registry once more in a promoted cluster, and a commit there has up to 9 more bytes if there is an index or a schema. Neither was timed.

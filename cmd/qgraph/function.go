@@ -14,6 +14,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/cmdline"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/metadata"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/net/transport"
 )
 
@@ -147,9 +148,15 @@ func sendFunctionRequest(ctx context.Context, connection *connectionFlags, reque
 		return caller.Call(ctx, address, request)
 	}
 	var failures []error
+	var primaryID uint64 // it may have applied request, and another cluster would not recognize a repetition
 	for _, address := range connection.addresses {
 		response, err := callServer(address, functionProbeTimeout, &wire.AdminRequest{GetLayout: true})
-		if err == nil {
+		if layout := response.GetLayout(); err == nil && primaryID != 0 && layout.GetClusterId() != primaryID {
+			err = txn.NewClusterChangedError(primaryID, layout.GetClusterId())
+		} else if err == nil {
+			if request.MetadataCondition != nil && !layout.RefusesApplications() {
+				primaryID = layout.GetClusterId()
+			}
 			response, err = callServer(address, functionRequestTimeout, request)
 		}
 		if err == nil {
