@@ -8,7 +8,9 @@
 |---|---|
 | The server caps the postponement below the request's limit | In an overload slow clients would again make all others late. Not built. |
 | Lower the estimate with each refusal | One burst of refusals would erase a true estimate. Not built. |
-| A sample counts as at most four times the estimate, and a refusal discards an estimate that is older than 1 s | Chosen, in Go and TypeScript. The first covers a pause, and the second a link that has recovered. |
+| A sample counts as at most four times the estimate plus 5 ms, and a refusal discards an estimate that is older than 1 s | Chosen, in Go and TypeScript. The first covers a pause, and the second a link that has recovered. |
+
+Without the 5 ms, ordinary samples were cut too, and the changed schedule failed `TestWorkersThatWaitHalfTheirTimeoutAreNotRefused`. That showed [an older bug](hot-queue-mistakes-a-slow-spell.md), which is as frequent without this fix.
 
 **Cost.** A slow client in an overload gets one turn a second without postponement.
 

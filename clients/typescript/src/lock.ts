@@ -83,7 +83,7 @@ export class LockTable {
   /** Follows a longer sample quickly and a shorter one slowly, so that few leases expire if delays vary. One pause changes it little. */
   recordRoundTrip(sampleMs: number): void {
     this.roundTripMs ??= sampleMs;
-    const limitedMs = Math.min(sampleMs, 4 * Math.max(this.roundTripMs, 0.001));
+    const limitedMs = Math.min(sampleMs, 4 * this.roundTripMs + 5);
     this.roundTripMs += (limitedMs - this.roundTripMs) / (limitedMs > this.roundTripMs ? 2 : 16);
     this.#sampledAtMs = performance.now();
   }

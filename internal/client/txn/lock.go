@@ -281,10 +281,10 @@ func (t *Tx) handleLockFailure(failure *wire.Failure, err error) error {
 // recordRoundTrip follows a longer sample quickly and a shorter one slowly. The estimate is thus near the 90th
 // percentile, and few leases expire on a machine whose delays vary. One pause of the process changes it little.
 func (e *Engine) recordRoundTrip(sample time.Duration) {
-	const riseSmoothing, fallSmoothing, maxRiseFactor = 2, 16, 4
+	const riseSmoothing, fallSmoothing, maxRiseFactor, schedulingDelay = 2, 16, 4, 5 * time.Millisecond
 	sample = max(sample, time.Microsecond)
 	previous := cmp.Or(time.Duration(e.roundTrip.Load()), sample)
-	sample = min(sample, maxRiseFactor*previous)
+	sample = min(sample, maxRiseFactor*previous+schedulingDelay)
 	e.roundTrip.Store(int64(previous + max((sample-previous)/riseSmoothing, (sample-previous)/fallSmoothing)))
 	e.roundTripSampledAt.Store(int64(e.runtime.GetMonotonicTime()))
 }

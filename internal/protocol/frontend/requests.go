@@ -220,6 +220,13 @@ func (h *Frontend) resolve(s *session, request *wire.Request) {
 	h.resolveCount++
 	h.coordinator.Resolve(request.GetResolve(), func(response *wire.Response) {
 		h.resolveCount--
+		if result := response.Call; result.GetCallerHash() != 0 {
+			if s.canRead != nil && result.CallerHash != wire.HashPrincipal(s.principal) {
+				response = &wire.Response{Failure: wire.NewFailure(wire.Code_CODE_PERMISSION_DENIED,
+					"%q may not resolve the result of another principal's call: that needs the admin right", s.principal)}
+			}
+			result.CallerHash = 0
+		}
 		h.sessions.sendResponse(s, request.Id, response)
 	})
 }

@@ -42,6 +42,7 @@ func (h *Frontend) newWatchHub(getQueueBytes func(client uint32) int) *watch.Hub
 		IsIndexReadable: func(x *index.Index) bool {
 			return slices.ContainsFunc(h.catalogs.current.ListIndexes(), func(listed *index.Index) bool { return listed.ID == x.ID && listed.IsReadable() })
 		},
+		IsIndexRebuilt: func(x *index.Index) bool { return slices.ContainsFunc(h.catalogs.current.ListIndexes(), x.IsRebuiltAs) },
 		RefreshCatalog: h.catalogs.refreshCatalog,
 		Scan: func(request *wire.ScanRequest, done func(*wire.Response)) {
 			calls := make([]call, 1)

@@ -77,6 +77,8 @@ func (h *Hub) serveCursor(w *watcher) (staysScheduled bool) {
 	if failure != nil {
 		if c.revision == 0 && q.hasDroppedIndex(h) { // the drop may precede the watch, and the client's next one finds any replacement
 			failure = wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "server %d had an outdated definition of index %q", h.Process.Server, q.plan.Index.Definition.Name)
+		} else if q.hasDroppedIndex(h) && h.IsIndexRebuilt(q.plan.Index) {
+			failure = wire.NewFailure(wire.Code_CODE_RETRY, "index %q has been rebuilt", q.plan.Index.Definition.Name)
 		}
 		h.sendFrame(w, &wire.WatchFrame{Failure: failure}, 0)
 		h.CloseWatch(w.client, w.id)

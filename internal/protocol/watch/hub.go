@@ -47,6 +47,8 @@ type HubConfig struct {
 	GetMemberFilter func(client uint32) *MemberFilter
 	// IsIndexReadable reports whether this server's catalog still allows reads of x.
 	IsIndexReadable func(x *index.Index) bool
+	// IsIndexRebuilt reports whether that catalog has a later index with the definition of x.
+	IsIndexRebuilt func(x *index.Index) bool
 	// RefreshCatalog updates this server's catalog in the background.
 	RefreshCatalog func()
 	// Scan sends request to its shard's leader, and calls done with the response, possibly before it returns.

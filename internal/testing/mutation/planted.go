@@ -104,7 +104,7 @@ var Bugs = []Bug{
 	{"shard_ignores_older_catalog", "protocol/participant/catalog.go", "CatalogVersion == ic.loggedCatalog", "CatalogVersion <= ic.loggedCatalog"},
 	{"checkpoint_omits_catalog", "protocol/participant/shard.go", "s.catalog.GetSource()", "nil"},
 	{"catalog_is_published_early", "base/index/registry.go", "\tif !r.IsInstalled() {", "\tif false {"},
-	{"drop_takes_one_version", "base/index/registry.go", "case isEnding && listed.State", "case false && listed.State"},
+	{"drop_takes_one_version", "base/index/registry.go", "case (isEnding || record.IsSuspended) && listed.State", "case false && listed.State"},
 	{"dropped_index_passes_validation", "protocol/participant/catalog.go", "if ic.isIndexDropped(scanned.Start)", "if false && ic.isIndexDropped(scanned.Start)"},
 	{"expiry_trusts_its_scan", "server/indexbuilder/expiry.go", " && s.isExpired(object)", ""},
 	{"late_builder_writes_dropped_index", "protocol/participant/index_entries.go", "x == nil && !write.Delete", "false"},

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // Each update writes two of 32 objects, so at most 16 functions can run at once. 14 are offered.
@@ -51,6 +52,12 @@ func TestWorkersThatWaitHalfTheirTimeoutAreNotRefused(t *testing.T) {
 	if err := runWorkersOnTwoOfFourObjects(t, 200, 12); err != nil {
 		t.Error(err)
 	}
+}
+
+// Every turn still comes well within the timeout. But in about one round in six, a queue mistakes a slow spell for an overload.
+func TestWorkersThatWaitTwoThirdsOfTheirTimeoutAreNotRefused(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, runWorkersOnTwoOfFourObjects(t, 230, 100))
 }
 
 // runWorkersOnTwoOfFourObjects returns the last error of an update, after the first of roundCount rounds that has one.

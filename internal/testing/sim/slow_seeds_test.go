@@ -8,12 +8,16 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
-// expectSeedFailure runs seed, and fails t unless the run fails with expectedMessage. A change of the protocol changes a
-// seed's schedule, so a pass does not prove a fix: run the seed's variants (getFirstVariant) too.
-func expectSeedFailure(t *testing.T, seed uint64, expectedMessage string) {
+// expectSeedFailure fails t unless seed, or one of variantCount variants of it, fails with expectedMessage. A change of the
+// protocol changes a seed's schedule, and then only makes the test slower. Its log has the seed to try first from then on.
+func expectSeedFailure(t *testing.T, seed, variantCount uint64, expectedMessage string) {
 	t.Helper()
 	err := Run(seed, nil).Err
-	if err != nil && !strings.Contains(err.Error(), expectedMessage) {
+	for index := uint64(0); err == nil && index < variantCount; index++ {
+		seed = getFirstVariant(seed) + index
+		err = Run(seed, nil).Err
+	}
+	if t.Logf("seed %d", seed); err != nil && !strings.Contains(err.Error(), expectedMessage) {
 		t.Fatalf("seed %d: got %v, expected %q", seed, err, expectedMessage)
 	}
 	knownbug.ExpectFailure(t, err)
@@ -25,13 +29,13 @@ func TestFeedReadsWithSmallPagesEndWithinTheLivenessTimeout(t *testing.T) {
 	for _, seed := range []uint64{1344, 46781} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			expectSeedFailure(t, seed, "the end of the change feed takes more than 30s: reader 2 has not finished")
+			expectSeedFailure(t, seed, 200, "the end of the change feed takes more than 30s")
 		})
 	}
 }
 
-// Server 5 still receives, but its messages are dropped. It must report its isolation within pathSettlingTime.
+// A server still receives, but its messages are dropped. It must report its isolation within pathSettlingTime.
 func TestServerThatCannotSendReportsItsIsolationInTime(t *testing.T) {
 	t.Parallel()
-	expectSeedFailure(t, 61955, "no progress through server 5 with the faults [s6:reaches_one_peer s5:isolated]")
+	expectSeedFailure(t, 61955, 2000, "no progress through server")
 }

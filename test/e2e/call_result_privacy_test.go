@@ -1,0 +1,53 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/net/auth"
+	"github.com/dalmoor-freight/qgraph/internal/net/transport"
+)
+
+func TestOnlyItsCallerAndAnAdministratorResolveTheResultOfACall(t *testing.T) {
+	c := startSecuredCluster(t)
+	c.deployCallFunctions(t)
+	// sendAs repeats a request on new connections until it succeeds or is denied. It acknowledges nothing.
+	sendAs := func(name string, rights auth.Rights, buildRequest func(*wire.Welcome) *wire.Request) (response *wire.Response) {
+		token, err := c.issuer.IssueToken(name, rights, time.Hour)
+		requireNoError(t, err)
+		waitUntil(t, func() error {
+			conn, welcome, err := transport.Dial(newStepContext(t), c.servers[0].address, token, transport.Options{TLS: c.clientTLS})
+			if err != nil {
+				return err
+			}
+			defer conn.Close()
+			response, err = conn.Call(newStepContext(t), c.servers[0].address, buildRequest(welcome))
+			if refused, isRefused := errors.AsType[*transport.RefusedError](err); isRefused && refused.Failure.Code == wire.Code_CODE_PERMISSION_DENIED {
+				response, err = &wire.Response{Failure: refused.Failure}, nil
+			}
+			return err
+		})
+		return response
+	}
+	callRight, call := auth.Rights{Call: []string{"*"}}, &wire.CallRequest{Name: "increment", Key: "tally", Argument: []byte("tally"), IgnoresLocation: true}
+	result := sendAs("alice", callRight, func(welcome *wire.Welcome) *wire.Request {
+		call.SetAttemptID(welcome.Time+uint64(time.Second.Microseconds()), rand.Uint64())
+		return &wire.Request{Id: 1, Operation: &wire.Request_Call{Call: call}}
+	}).GetCall().GetValue()
+	if len(result) == 0 {
+		t.Fatal("the call has no result")
+	}
+	for name, expected := range map[string]string{"alice": fmt.Sprint(result), "operator": fmt.Sprint(result), "bob": "[]"} {
+		response := sendAs(name, auth.Rights{Call: callRight.Call, Admin: name == "operator"}, func(*wire.Welcome) *wire.Request {
+			resolve := &wire.ResolveRequest{AttemptTime: call.AttemptTime, AttemptNonce: call.AttemptNonce, Participants: []uint32{call.Shard}}
+			return &wire.Request{Id: 1, Operation: &wire.Request_Resolve{Resolve: resolve}}
+		})
+		if fmt.Sprint(response.GetCall().GetValue()) != expected || (response.Failure != nil) != (name == "bob") {
+			t.Errorf("%s has got %v, expected the result %s", name, response, expected)
+		}
+	}
+}
