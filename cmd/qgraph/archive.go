@@ -157,7 +157,7 @@ func (s *asOfFlags) openBackup(command *cobra.Command, location string) (*os.Fil
 
 // openLatestBackup is openBackup for --as-of latest. An interrupted restore continues with the state that was latest then.
 func (s *asOfFlags) openLatestBackup(command *cobra.Command, target *session.Session, location string) (*os.File, error) {
-	cursor, err := backup.FindInterruptedCursor(command.Context(), target.Engine)
+	cursor, err := backup.FindInterruptedCursor(command.Context(), target)
 	if err != nil {
 		return nil, err
 	} else if cursor != "" {

@@ -77,8 +77,7 @@ func (r *Replay) readChunks(ctx context.Context, start, end string, prepare chan
 		if err != nil {
 			return err
 		}
-		r.summary.Indexes, r.summary.Schemas = registry.ListDeclared(), registry.ListSchemas()
-		r.summary.DroppedIndexNames = registry.ListDroppedNames()
+		backup.SummarizeRegistry(r.summary, registry)
 	}
 	r.Progress.Start("merging objects", -1)
 	return merger.ReadObjects(ctx, func(objects []*wire.SnapshotObject) (pipeline.Finish, error) {

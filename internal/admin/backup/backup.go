@@ -103,8 +103,7 @@ func (c *Capture) WriteBackup(ctx context.Context, output io.Writer, progress Pr
 		if registry, found, err := FindIndexRegistry(objects); err != nil {
 			return err
 		} else if found {
-			summary.Indexes, summary.Schemas = registry.ListDeclared(), registry.ListSchemas()
-			summary.DroppedIndexNames = registry.ListDroppedNames()
+			SummarizeRegistry(summary, registry)
 		}
 		return file.WriteObjects(objects)
 	})

@@ -178,7 +178,7 @@ func TestRestoreRefusesDamageAndContinuesAfterAnInterruption(t *testing.T) {
 	if state, err := interrupted.begin(ctx); err != nil || state.RestoredCount == 0 {
 		t.Fatalf("got %v and %v, expected a checkpoint", state, err)
 	}
-	if cursor, err := FindInterruptedCursor(ctx, target.Engine); err != nil || cursor != "7" {
+	if cursor, err := FindInterruptedCursor(ctx, target); err != nil || cursor != "7" {
 		t.Fatalf("the interrupted restore has the cursor %q (%v), expected that of its backup", cursor, err)
 	}
 	_, err = Backup(ctx, target, Destination{Stream: io.Discard}, SilentProgress{})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/bulk"
 	"github.com/dalmoor-freight/qgraph/internal/base/index"
@@ -25,6 +26,12 @@ func FindIndexRegistry(objects []*wire.SnapshotObject) (registry index.Registry,
 	return registry, false, nil
 }
 
+// SummarizeRegistry replaces the indexes and schemas of summary by those of registry.
+func SummarizeRegistry(summary *wire.BackupSummary, registry index.Registry) {
+	summary.Indexes, summary.IndexReplacements = registry.ListDeclared(), registry.ListReplacements()
+	summary.Schemas, summary.DroppedIndexNames = registry.ListSchemas(), registry.ListDroppedNames()
+}
+
 // checkNoIndexes keeps an index of the new cluster from refusing the backup's objects, or the name of one of its indexes.
 // It also refuses servers that would ignore the pause of an expiry, or an encoding version.
 func (r *restorer) checkNoIndexes(ctx context.Context) error {
@@ -33,7 +40,7 @@ func (r *restorer) checkNoIndexes(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		for _, listed := range r.summary.Indexes {
+		for _, listed := range slices.Concat(r.summary.Indexes, r.summary.IndexReplacements) {
 			if failure := index.CheckRestorable(listed.Definition, response.GetLayout()); failure != nil {
 				return txn.ConvertFailure(failure)
 			}
@@ -51,7 +58,10 @@ func (r *restorer) checkNoIndexes(ctx context.Context) error {
 // restoreIndexes builds indexes from the restored objects, with their expiry paused. An index that the objects do not
 // allow stays failed, and does not keep them from applications.
 func (r *restorer) restoreIndexes(ctx context.Context, indexes []*wire.CatalogIndex) error {
-	return r.createIndexes(ctx, indexes, r.progress)
+	if err := r.createIndexes(ctx, indexes, r.progress); err != nil {
+		return err
+	}
+	return r.createIndexes(ctx, r.summary.IndexReplacements, r.progress)
 }
 
 func isRefusedByIndex(err error) bool {
@@ -63,7 +73,7 @@ func (r *restorer) createIndexes(ctx context.Context, indexes []*wire.CatalogInd
 	responses, errs := make([]*wire.IndexResponse, len(indexes)), make([]error, len(indexes))
 	for i, listed := range indexes {
 		errs[i] = bulk.Retry(func() (err error) {
-			responses[i], err = r.declareIndex(ctx, listed.Definition)
+			responses[i], err = r.declareIndex(ctx, listed)
 			return err
 		})
 	}
@@ -77,6 +87,8 @@ func (r *restorer) createIndexes(ctx context.Context, indexes []*wire.CatalogInd
 			})
 		}
 		switch name := listed.Definition.Name; {
+		case isRefusedByIndex(err) && r.isReplacement(listed):
+			progress.Report(fmt.Sprintf("warning: the replacement of index %q cannot be built, so its former definition stays: %v", name, err))
 		case isRefusedByIndex(err):
 			progress.Report(fmt.Sprintf("warning: index %q cannot be built, so nothing maintains or enforces it: %v; "+
 				"all objects are restored; correct them, and create the index again", name, err))
@@ -141,14 +153,22 @@ func (r *restorer) invalidateIndexRequests(ctx context.Context) error {
 	})
 }
 
-func (r *restorer) declareIndex(ctx context.Context, definition *wire.IndexDefinition) (*wire.IndexResponse, error) {
+func (r *restorer) isReplacement(listed *wire.CatalogIndex) bool {
+	return slices.Contains(r.summary.IndexReplacements, listed)
+}
+
+func (r *restorer) declareIndex(ctx context.Context, listed *wire.CatalogIndex) (*wire.IndexResponse, error) {
 	current, err := r.callAdmin(ctx, &wire.AdminRequest{GetLayout: true})
 	if err != nil {
 		return nil, err
 	}
 	response := new(wire.IndexResponse)
 	err = r.editRegistry(ctx, func(registry index.Registry) (failure *wire.Failure) {
-		response.Id, failure = registry.RestoreIndex(definition, current.Layout)
+		restore := registry.RestoreIndex
+		if r.isReplacement(listed) {
+			restore = registry.RestoreReplacement
+		}
+		response.Id, failure = restore(listed.Definition, current.Layout)
 		return failure
 	})
 	if err == nil {

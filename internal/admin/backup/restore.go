@@ -116,6 +116,9 @@ func (r *restorer) begin(ctx context.Context) (restoreState, error) {
 	if err := r.checkTarget(ctx); err != nil {
 		return restoreState{}, err
 	}
+	if err := r.discardFinishedState(ctx); err != nil {
+		return restoreState{}, err
+	}
 	isResumed, err := r.states.hasState(ctx)
 	if err == nil && !isResumed {
 		err = r.checkUnused(ctx)
@@ -127,7 +130,9 @@ func (r *restorer) begin(ctx context.Context) (restoreState, error) {
 	if err != nil {
 		return state, err
 	}
-	if isResumed {
+	if state.IsComplete {
+		r.progress.Report("an interrupted restore has already written the whole backup, so this run writes no object")
+	} else if isResumed {
 		r.progress.Report(fmt.Sprintf("continuing an interrupted restore after %d objects", state.RestoredCount))
 	}
 	if err := r.sendStep(ctx, wire.RestoreStep_RESTORE_STEP_BEGIN, state.ID); err != nil || !state.IsUnchecked {
@@ -143,6 +148,33 @@ func (r *restorer) begin(ctx context.Context) (restoreState, error) {
 		return state, err
 	}
 	return state, r.states.editState(ctx, func(stored *restoreState) { stored.IsUnchecked = false })
+}
+
+// discardFinishedState deletes the state of a restore that was interrupted just before that, if the cluster has been emptied since.
+func (r *restorer) discardFinishedState(ctx context.Context) error {
+	finished, err := r.states.fetchAnyState(ctx)
+	if err != nil || !finished.IsComplete {
+		return err
+	}
+	if layout, err := fetchLayout(ctx, r.session); err != nil || layout.IsRestoring() {
+		return err
+	}
+	if err := r.checkUnused(ctx); errors.Is(err, errNotEmpty) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return restoreStateStore{engine: r.session.Engine, snapshot: finished.Snapshot, owner: finished.Owner}.deleteState(ctx)
+}
+
+// FindInterruptedCursor returns the cursor of the archive's state whose restore is unfinished, or "".
+func FindInterruptedCursor(ctx context.Context, connected *session.Session) (string, error) {
+	r := newRestorer(connected, new(wire.BackupSummary), SilentProgress{})
+	if err := r.discardFinishedState(ctx); err != nil {
+		return "", err
+	}
+	state, err := r.states.fetchAnyState(ctx)
+	return state.AsOfCursor, err
 }
 
 // cancel undoes steps 3 and 2, unless another run has taken over: the objects may then be that run's.

@@ -41,17 +41,16 @@ func IsPartlyRestored(content []byte) bool {
 	return err != nil || json.Unmarshal(object.Value, &state) != nil || !state.IsUnchecked && !state.IsComplete
 }
 
-// FindInterruptedCursor returns the cursor of the archive's state whose restore is unfinished, or "".
-func FindInterruptedCursor(ctx context.Context, engine *txn.Engine) (string, error) {
-	var state restoreState
-	err := restoreStateStore{engine: engine}.runTransaction(ctx, func(tx *txn.Tx) error {
+// fetchAnyState returns the state of any backup, or a zero one.
+func (s restoreStateStore) fetchAnyState(ctx context.Context) (state restoreState, err error) {
+	err = s.runTransaction(ctx, func(tx *txn.Tx) error {
 		objects, err := tx.GetMany(restoreKey)
 		if state = (restoreState{}); err != nil || !objects[0].Exists {
 			return err
 		}
 		return json.Unmarshal(objects[0].Value, &state)
 	})
-	return state.AsOfCursor, err
+	return state, err
 }
 
 // restoreStateStore is one run's access to the restoreState.

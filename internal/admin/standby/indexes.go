@@ -95,6 +95,32 @@ func (s controlStore) declareIndexes(ctx context.Context, selectIndexes func(ind
 	})
 }
 
+// declareReplacements declares the primary's unfinished replacements, after declareIndexes has declared what they replace.
+func (s controlStore) declareReplacements(ctx context.Context) error {
+	layout, err := s.fetchLayout(ctx)
+	if err != nil {
+		return err
+	}
+	return s.editRegistry(ctx, func(tx *txn.Tx, own index.Registry) error {
+		primary, err := readRegistry(tx, shadowRegistryKey)
+		if err != nil {
+			return err
+		}
+		for _, listed := range primary.ListReplacements() {
+			if _, failure := own.RestoreReplacement(listed.Definition, layout); failure != nil {
+				return txn.ConvertFailure(failure)
+			}
+			isExpiryPaused := primary.FindRecord(primary.FindRecord(listed.Id).ReplacedId).GetIsExpiryPaused()
+			for _, record := range own.Records {
+				if record.Definition.Name == listed.Definition.Name {
+					record.IsExpiryPaused = isExpiryPaused
+				}
+			}
+		}
+		return nil
+	})
+}
+
 func (c *Cluster) listIndexes(ctx context.Context) (statuses []*wire.IndexStatus, err error) {
 	err = bulk.Retry(func() (err error) {
 		statuses, err = c.Engine.ListIndexes(ctx)

@@ -264,6 +264,9 @@ func (s controlStore) completeIndexes(ctx context.Context, report func(string)) 
 			return fmt.Errorf("complete the indexes: %w", err)
 		}
 	}
+	if err := s.declareReplacements(ctx); err != nil {
+		return fmt.Errorf("declare the unfinished replacements of indexes: %w", err)
+	}
 	for _, status := range statuses {
 		if status.State != wire.IndexState_INDEX_STATE_READY {
 			report(fmt.Sprintf("warning: index %q is not ready yet; %s shows its state", status.Definition.Name, s.formatCommand("index", "list")))

@@ -100,21 +100,29 @@ func CheckRestorable(definition *wire.IndexDefinition, layout *wire.Layout) *wir
 
 // RestoreIndex is CreateIndex for a definition from a backup or a primary, which keeps its meaning. Its expiry is paused.
 func (r Registry) RestoreIndex(definition *wire.IndexDefinition, layout *wire.Layout) (id uint64, _ *wire.Failure) {
-	if failure := CheckRestorable(definition, layout); failure != nil {
+	record, failure := newRestoredRecord(definition, layout)
+	if failure != nil {
 		return 0, failure
+	}
+	if id := r.FindEqualIndex(record.Definition); id != 0 {
+		return id, nil
+	}
+	return r.addRecord(record, r.findDeclared(definition.Name))
+}
+
+func newRestoredRecord(definition *wire.IndexDefinition, layout *wire.Layout) (*wire.IndexRecord, *wire.Failure) {
+	if failure := CheckRestorable(definition, layout); failure != nil {
+		return nil, failure
 	}
 	if definition = definition.CloneVT(); isPartitionedByValue(definition) {
 		definition.PartitionCount = uint32(len(layout.Shards))
 	}
-	if id := r.FindEqualIndex(definition); id != 0 {
-		return id, nil
-	}
 	if _, err := Compile(&wire.CatalogIndex{Definition: definition}); err != nil {
-		return 0, wire.NewFailure(wire.Code_CODE_INVALID, "%v", err)
+		return nil, wire.NewFailure(wire.Code_CODE_INVALID, "%v", err)
 	}
 	record := &wire.IndexRecord{Definition: definition, ClusterVersion: wire.Version3, IsExpiryPaused: definition.ExpireAfterSeconds != nil}
 	record.IsSuspended = layout.HasVersion(wire.Version4) && findDefects(record).affectsQueries
-	return r.addRecord(record, r.findDeclared(definition.Name))
+	return record, nil
 }
 
 // newRecord gives definition the last encoding version that every server has, and checks it.

@@ -870,6 +870,7 @@ type BackupSummary struct {
 	StateId            uint64                 `protobuf:"fixed64,42,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`                                           // with as_of_cursor: equal in all backups of that state, whose objects may differ in order
 	AsOfCursor         string                 `protobuf:"bytes,43,opt,name=as_of_cursor,json=asOfCursor,proto3" json:"as_of_cursor,omitempty"`                                  // if it was replayed from an archive: the cursor that selects its state again
 	Indexes            []*CatalogIndex        `protobuf:"bytes,50,rep,name=indexes,proto3" json:"indexes,omitempty"`                                                            // a restore builds their entries again
+	IndexReplacements  []*CatalogIndex        `protobuf:"bytes,51,rep,name=index_replacements,json=indexReplacements,proto3" json:"index_replacements,omitempty"`               // unfinished ones, which a restore builds after indexes
 	DroppedIndexNames  *DroppedIndexNames     `protobuf:"bytes,55,opt,name=dropped_index_names,json=droppedIndexNames,proto3" json:"dropped_index_names,omitempty"`
 	Schemas            []*Schema              `protobuf:"bytes,60,rep,name=schemas,proto3" json:"schemas,omitempty"` // a restore enforces them once it has written the objects
 	unknownFields      protoimpl.UnknownFields
@@ -965,6 +966,13 @@ func (x *BackupSummary) GetAsOfCursor() string {
 func (x *BackupSummary) GetIndexes() []*CatalogIndex {
 	if x != nil {
 		return x.Indexes
+	}
+	return nil
+}
+
+func (x *BackupSummary) GetIndexReplacements() []*CatalogIndex {
+	if x != nil {
+		return x.IndexReplacements
 	}
 	return nil
 }
@@ -1168,7 +1176,7 @@ const file_qgraph_wire_v1_snapshot_proto_rawDesc = "" +
 	"\fforwarded_to\x18\x05 \x01(\rR\vforwardedTo\";\n" +
 	"\x0fSnapshotCounter\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x12R\x05value\"\xf5\x03\n" +
+	"\x05value\x18\x02 \x01(\x12R\x05value\"\xc2\x04\n" +
 	"\rBackupSummary\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x06R\bsnapshot\x12\x1d\n" +
 	"\n" +
@@ -1181,7 +1189,8 @@ const file_qgraph_wire_v1_snapshot_proto_rawDesc = "" +
 	"\bstate_id\x18* \x01(\x06R\astateId\x12 \n" +
 	"\fas_of_cursor\x18+ \x01(\tR\n" +
 	"asOfCursor\x126\n" +
-	"\aindexes\x182 \x03(\v2\x1c.qgraph.wire.v1.CatalogIndexR\aindexes\x12Q\n" +
+	"\aindexes\x182 \x03(\v2\x1c.qgraph.wire.v1.CatalogIndexR\aindexes\x12K\n" +
+	"\x12index_replacements\x183 \x03(\v2\x1c.qgraph.wire.v1.CatalogIndexR\x11indexReplacements\x12Q\n" +
 	"\x13dropped_index_names\x187 \x01(\v2!.qgraph.wire.v1.DroppedIndexNamesR\x11droppedIndexNames\x120\n" +
 	"\aschemas\x18< \x03(\v2\x16.qgraph.wire.v1.SchemaR\aschemasJ\x04\b)\x10*\"`\n" +
 	"\x11DroppedIndexNames\x12\x1f\n" +
@@ -1258,15 +1267,16 @@ var file_qgraph_wire_v1_snapshot_proto_depIdxs = []int32{
 	15, // 10: qgraph.wire.v1.SnapshotObject.placement:type_name -> qgraph.wire.v1.Placement
 	16, // 11: qgraph.wire.v1.BackupSummary.source:type_name -> qgraph.wire.v1.RemoteCluster
 	17, // 12: qgraph.wire.v1.BackupSummary.indexes:type_name -> qgraph.wire.v1.CatalogIndex
-	12, // 13: qgraph.wire.v1.BackupSummary.dropped_index_names:type_name -> qgraph.wire.v1.DroppedIndexNames
-	18, // 14: qgraph.wire.v1.BackupSummary.schemas:type_name -> qgraph.wire.v1.Schema
-	9,  // 15: qgraph.wire.v1.RedoLog.whole_objects:type_name -> qgraph.wire.v1.SnapshotObject
-	9,  // 16: qgraph.wire.v1.RedoLog.bodies:type_name -> qgraph.wire.v1.SnapshotObject
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	17, // 13: qgraph.wire.v1.BackupSummary.index_replacements:type_name -> qgraph.wire.v1.CatalogIndex
+	12, // 14: qgraph.wire.v1.BackupSummary.dropped_index_names:type_name -> qgraph.wire.v1.DroppedIndexNames
+	18, // 15: qgraph.wire.v1.BackupSummary.schemas:type_name -> qgraph.wire.v1.Schema
+	9,  // 16: qgraph.wire.v1.RedoLog.whole_objects:type_name -> qgraph.wire.v1.SnapshotObject
+	9,  // 17: qgraph.wire.v1.RedoLog.bodies:type_name -> qgraph.wire.v1.SnapshotObject
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_snapshot_proto_init() }

@@ -302,6 +302,13 @@ func (m *BackupSummary) CloneVT() *BackupSummary {
 		}
 		r.Indexes = tmpContainer
 	}
+	if rhs := m.IndexReplacements; rhs != nil {
+		tmpContainer := make([]*CatalogIndex, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.IndexReplacements = tmpContainer
+	}
 	if rhs := m.Schemas; rhs != nil {
 		tmpContainer := make([]*Schema, len(rhs))
 		for k, v := range rhs {
@@ -1114,6 +1121,20 @@ func (m *BackupSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xba
 	}
+	if len(m.IndexReplacements) > 0 {
+		for iNdEx := len(m.IndexReplacements) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.IndexReplacements[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0x9a
+		}
+	}
 	if len(m.Indexes) > 0 {
 		for iNdEx := len(m.Indexes) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Indexes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1623,6 +1644,12 @@ func (m *BackupSummary) SizeVT() (n int) {
 	}
 	if len(m.Indexes) > 0 {
 		for _, e := range m.Indexes {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.IndexReplacements) > 0 {
+		for _, e := range m.IndexReplacements {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -3708,6 +3735,40 @@ func (m *BackupSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Indexes = append(m.Indexes, &CatalogIndex{})
 			if err := m.Indexes[len(m.Indexes)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 51:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IndexReplacements", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IndexReplacements = append(m.IndexReplacements, &CatalogIndex{})
+			if err := m.IndexReplacements[len(m.IndexReplacements)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
