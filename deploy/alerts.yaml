@@ -124,7 +124,7 @@ groups:
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: "A switch to the standby is unfinished, so writes fail. Run `qgraph cluster promote` again."
+          summary: "A switch to the standby is unfinished, so writes fail. Run `qgraph cluster promote --address STANDBY_ADDRESS` again."
 
       - alert: QgraphFormerPrimaryUnfenced
         expr: max(qgraph_former_primary_unfenced) == 1

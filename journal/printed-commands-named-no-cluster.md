@@ -25,3 +25,4 @@ The formatter also quotes each argument for a shell. Control characters become `
 
 **Tests.** `TestCommandsPrintedInADrillDoNotReachProduction` runs every command that `restore`, `index list` and `status` print.
 `TestShellReadsEachArgumentUnchanged` and `TestRecommendedCommandsGetTheConnectionFlags` cover the formatter.
+`TestMessagesNameTheClusterOfEachCommand` searches the Go sources for a command without an address.

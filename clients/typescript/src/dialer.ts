@@ -91,7 +91,7 @@ export async function selectCluster(known: Connection, urls: string[], token: st
     throw new QGraphError(
       "unavailable",
       `only a restored cluster that is not promoted answers: ${url} is in a copy of cluster ${listAncestors(cluster)[0]!.toString(16)}, which may still ` +
-        `run at ${silent.url}; list only the copy's servers, or run \`qgraph cluster promote\` on the copy if it replaces that cluster`,
+        `run at ${silent.url}; list only the copy's servers, or run \`qgraph cluster promote --address COPY_ADDRESS\` if the copy replaces that cluster`,
     );
   }
   return cluster.clusterId;
