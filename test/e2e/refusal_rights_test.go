@@ -27,7 +27,7 @@ func testCallRefusalsOmitUnreadableValues(t *testing.T, c *securedCluster, write
 			for _, name := range []string{"reopen", "reopen-and-count"} {
 				_, err := caller.Call(newStepContext(t), name, key, []byte(key))
 				text, mayRead := fmt.Sprintf("%v %#v", err, err), len(readPrefixes) == 2
-				if !errors.Is(err, qgraph.ErrInvalid) || (strings.Contains(text, secret) || strings.Contains(text, "/due")) != mayRead {
+				if !errors.Is(err, qgraph.ErrInvalid) || strings.Contains(text, "due") != mayRead || strings.Contains(text, secret) {
 					t.Errorf("with the read prefixes %q, %s(%s) gave %v", readPrefixes, name, key, err)
 				}
 			}

@@ -148,7 +148,7 @@ func (d *document) visitMembers(f *field, visit func(gjson.Result)) {
 	}
 }
 
-// encodeMember fails if member neither fits f nor counts as null.
+// encodeMember fails if member neither fits f nor counts as null. The error omits the value, because a failed build stores it.
 func (f *field) encodeMember(member gjson.Result) (string, error) {
 	encoded, err := f.encodeValue(member)
 	switch {
@@ -157,7 +157,7 @@ func (f *field) encodeMember(member gjson.Result) (string, error) {
 	case f.takesAsNull(member):
 		return encodedNull, nil
 	}
-	return encodedNull, fmt.Errorf("field %q is %#.100q: %w", f.text, member.Raw, err)
+	return encodedNull, fmt.Errorf("field %q: %w", f.text, err)
 }
 
 // describeUnfitMember returns why f is null although the object has a value for it, or "". comparesContainers excuses an

@@ -23,10 +23,10 @@ func decodeValue(text string, remainingSteps *int) (any, error) {
 		return nil, ErrTooManySteps
 	}
 	if !utf8.ValidString(text) {
-		return nil, &Violation{Message: "it is not valid UTF-8"}
+		return nil, newViolation("", "it is not valid UTF-8")
 	}
 	if encoded := []byte(text); !json.Valid(encoded) {
-		return nil, &Violation{Message: fmt.Sprint("it is not JSON: ", json.Unmarshal(encoded, new(json.RawMessage)))}
+		return nil, &Violation{Message: fmt.Sprint("it is not JSON: ", json.Unmarshal(encoded, new(json.RawMessage))), Summary: "it is not JSON"}
 	}
 	d := decoder{remainingSteps: remainingSteps}
 	decoded := d.decode(gjson.Parse(text))
@@ -40,7 +40,7 @@ type decoder struct {
 }
 
 func (d *decoder) refuse(format string, arguments ...any) {
-	d.err = &Violation{formatPointer(d.path), fmt.Sprintf(format, arguments...)}
+	d.err = newViolation(formatPointer(d.path), fmt.Sprintf(format, arguments...))
 }
 
 func (d *decoder) decode(value gjson.Result) any {
@@ -63,7 +63,7 @@ func (d *decoder) decode(value gjson.Result) any {
 		members := map[string]any{}
 		value.ForEach(func(name, member gjson.Result) bool {
 			if _, isRepeated := members[name.Str]; isRepeated { // decoders differ in which one they take
-				d.refuse("it has the member %.100q twice", name.Str)
+				d.err = &Violation{formatPointer(d.path), fmt.Sprintf("it has the member %.100q twice", name.Str), "it has a member twice"}
 			} else {
 				members[name.Str] = d.decodeChild(name.Str, member)
 			}

@@ -15,6 +15,7 @@ import (
 	"sync"
 
 	"github.com/santhosh-tekuri/jsonschema/v6"
+	"github.com/santhosh-tekuri/jsonschema/v6/kind"
 	"golang.org/x/text/language"
 	"golang.org/x/text/message"
 )
@@ -35,12 +36,21 @@ var ErrTooManySteps = errors.New("the check needs too many steps")
 type Violation struct {
 	Path    string // a JSON Pointer; "" is the whole value
 	Message string
+	// Summary is a cause without any part of the value.
+	Summary string
 }
+
+// newViolation takes a text without any part of the value.
+func newViolation(path, text string) *Violation { return &Violation{path, text, text} }
 
 func (v *Violation) Error() string { return fmt.Sprintf("at %.200q: %s", v.Path, v.Message) }
 
 // Schema is a compiled document. It is immutable.
-type Schema struct{ root *jsonschema.Schema }
+type Schema struct {
+	root *jsonschema.Schema
+	// declaredNames has the names in any "properties", as tokens of a JSON Pointer.
+	declaredNames map[string]bool
+}
 
 // strictDialect is draft 2020-12 without what would be ignored silently, such as a misspelt keyword, and without
 // the references and formats whose cost countSteps cannot bound.
@@ -84,11 +94,12 @@ func compileText(text string, isStored bool) (*Schema, error) {
 		err = checkDialect(document)
 	}
 	var root *jsonschema.Schema
+	declaredNames := map[string]bool{}
 	if err == nil {
-		root, err = compileStrictly(document)
+		root, err = compileStrictly(document, declaredNames)
 	}
 	for isStored && errors.Is(err, errOtherDialect) {
-		root, err = compileStrictly(document)
+		root, err = compileStrictly(document, declaredNames)
 	}
 	if err == nil && !countSteps(root, nil, walkPosition{}, new(MaxValueSteps)) {
 		err = errors.New("its references form a cycle, or expand to too many subschemas")
@@ -96,7 +107,7 @@ func compileText(text string, isStored bool) (*Schema, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the schema is invalid: %w", err)
 	}
-	return &Schema{root}, nil
+	return &Schema{root, declaredNames}, nil
 }
 
 func checkDialect(document any) error {
@@ -113,7 +124,7 @@ var (
 // compileStrictly takes a document that has passed checkDialect. It gives every subschema the rules of that dialect,
 // because the library ignores the later keywords in an earlier draft, and lets "$ref" name any part of the document.
 // Before it returns errOtherDialect, it removes at least one such "$schema" from document.
-func compileStrictly(document any) (*jsonschema.Schema, error) {
+func compileStrictly(document any, declaredNames map[string]bool) (*jsonschema.Schema, error) {
 	members, _ := document.(map[string]any)
 	if draft, _ := members["$schema"].(string); draft7Pattern.MatchString(draft) {
 		delete(members, "$schema")
@@ -130,6 +141,9 @@ func compileStrictly(document any) (*jsonschema.Schema, error) {
 			hasOtherDialect = true
 		}
 		clampLimits(s, source)
+		for name := range s.Properties {
+			declaredNames[pointerEscaper.Replace(name)] = true
+		}
 		if sources[s] = source; s.Ref != nil {
 			targets = append(targets, s.Ref)
 		}
@@ -219,7 +233,7 @@ func (s *Schema) Check(value string, remainingSteps *int) error {
 	}
 	switch *remainingSteps -= budget - remaining; {
 	case errors.Is(err, ErrTooManySteps) && budget == MaxValueSteps:
-		return &Violation{Message: fmt.Sprintf("its check would take over %d steps", MaxValueSteps)}
+		return newViolation("", fmt.Sprintf("its check would take over %d steps", MaxValueSteps))
 	case err != nil:
 		return err
 	}
@@ -234,6 +248,17 @@ func formatPointer(path []string) string {
 		pointer.WriteString("/" + pointerEscaper.Replace(name))
 	}
 	return pointer.String()
+}
+
+// summarizePath replaces each index, and each name that only the value has, by "*".
+func (s *Schema) summarizePath(path string) string {
+	tokens := strings.Split(path, "/")
+	for i := 1; i < len(tokens); i++ {
+		if !s.declaredNames[tokens[i]] {
+			tokens[i] = "*"
+		}
+	}
+	return strings.Join(tokens, "/")
 }
 
 // findViolation returns nil or the *Violation for a result of Validate. It selects the deepest cause, which in a failed
@@ -258,7 +283,16 @@ func findViolation(err error, falseSchemaMessage string) error {
 	if text == "false schema" {
 		text = falseSchemaMessage
 	}
-	return &Violation{formatPointer(selected.InstanceLocation), truncateText(text)}
+	violation := newViolation(formatPointer(selected.InstanceLocation), truncateText(text))
+	switch selected.ErrorKind.(type) {
+	case *kind.Type, *kind.Required, *kind.FalseSchema: // their texts are from the schema
+	default:
+		violation.Summary = "it does not fit"
+		if keywords := selected.ErrorKind.KeywordPath(); len(keywords) > 0 {
+			violation.Summary += fmt.Sprintf(" the keyword %q", keywords[0])
+		}
+	}
+	return violation
 }
 
 func compareCauses(a, b *jsonschema.ValidationError) int {

@@ -246,3 +246,25 @@ func TestOnlySelectedBranchesOfARecursiveSchemaCount(t *testing.T) {
 		}
 	}
 }
+
+func TestSummaryHasNoPartOfTheValue(t *testing.T) {
+	set := CompileSet(&wire.Schema{Document: `{"additionalProperties": false, "required": ["a"], "properties": {
+		"a": {"format": "email", "maximum": 1, "propertyNames": {"maxLength": 6}, "additionalProperties": {"items": {"type": "null"}}},
+		"b/c": {"pattern": "^a"}, "d": {"not": {}}}}`})
+	for value, expected := range map[string]string{
+		`{"a": "secret"}`:           `/a: it does not fit the keyword "format"`,
+		`{"a": 4711}`:               `/a: it does not fit the keyword "maximum"`,
+		`{"a": {"secret": [1]}}`:    `/a/*/*: got number, want null`,
+		`{"a": {"secrets": 1}}`:     `: it does not fit the keyword "maxLength"`,
+		`{"a": 1, "b/c": "secret"}`: `/b~1c: it does not fit the keyword "pattern"`,
+		`{"a": 1, "d": "secret"}`:   `/d: it does not fit`,
+		`{"a": 1, "secret": 1}`:     `: it does not fit the keyword "additionalProperties"`,
+		`{}`:                        `: missing property 'a'`,
+		`{"s": {"t": 1, "t": 2}}`:   `/*: it has a member twice`,
+		`secret`:                    `: it is not JSON`,
+	} {
+		if violation := set.SummarizeViolation("key", value); violation.GetPath()+": "+violation.GetMessage() != expected {
+			t.Errorf("%s gives %v, expected %s", value, violation, expected)
+		}
+	}
+}

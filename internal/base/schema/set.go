@@ -2,6 +2,7 @@ package schema
 
 import (
 	"errors"
+	"math"
 	"strings"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
@@ -50,6 +51,16 @@ func coversKey(prefix, key string) bool {
 // CheckValue returns the violation of the first schema that value does not fit, and that schema's prefix. Its only
 // error is ErrTooManySteps.
 func (s *Set) CheckValue(key, value string, remainingSteps *int) (prefix string, _ *wire.SchemaViolation, _ error) {
+	return s.checkValue(key, value, remainingSteps, false)
+}
+
+// SummarizeViolation returns nil if value is valid. The result has no part of value, so it may outlast the object.
+func (s *Set) SummarizeViolation(key, value string) *wire.SchemaViolation {
+	_, violation, _ := s.checkValue(key, value, new(math.MaxInt), true) // the budget leaves no error
+	return violation
+}
+
+func (s *Set) checkValue(key, value string, remainingSteps *int, summarizes bool) (prefix string, _ *wire.SchemaViolation, _ error) {
 	for _, m := range s.members {
 		if !coversKey(m.prefix, key) {
 			continue
@@ -62,6 +73,9 @@ func (s *Set) CheckValue(key, value string, remainingSteps *int) (prefix string,
 		case errors.Is(err, ErrTooManySteps):
 			return "", nil, err
 		case isViolation && m.err == nil:
+			if summarizes {
+				violation = newViolation(m.summarizePath(violation.Path), violation.Summary)
+			}
 			return m.prefix, &wire.SchemaViolation{Key: key, Path: truncateText(violation.Path), Message: truncateText(violation.Message)}, nil
 		case err != nil:
 			return m.prefix, &wire.SchemaViolation{Key: key, Message: truncateText(err.Error())}, nil

@@ -68,11 +68,11 @@ func HandleRequest(
 	return response, nil
 }
 
-// MigrateIndexes returns once it has suspended an index of an earlier release, declared its replacement, or restarted
-// the checks of that release's schemas. The cluster must have wire.Version4.
+// MigrateIndexes returns once it has suspended an index of an earlier release, declared its replacement, restarted
+// the checks of that release's schemas, or removed values from its errors. The cluster must have wire.Version4.
 func (b Builder) MigrateIndexes(ctx context.Context) error {
 	_, err := updateRegistry(txn.WaiveMaintenance(ctx), b.Engine, func(tx *txn.Tx, registry index.Registry) error {
-		if !registry.MigrateIndexes() && !registry.MigrateSchemas(b.ShardCount) {
+		if !registry.MigrateIndexes() && !registry.MigrateSchemas(b.ShardCount) && !registry.RemoveStoredValues() {
 			return tx.Wait()
 		}
 		return nil

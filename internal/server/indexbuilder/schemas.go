@@ -3,7 +3,6 @@ package indexbuilder
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/index"
@@ -93,7 +92,7 @@ func (b Builder) checkBatch(ctx context.Context, set *schema.Set, objects batch,
 		return err
 	}
 	for _, object := range slices.DeleteFunc(read, func(object txn.Object) bool { return !object.Exists }) {
-		_, violation, _ := set.CheckValue(object.Key, string(object.Value), new(math.MaxInt)) // the budget leaves no error
+		violation := set.SummarizeViolation(object.Key, string(object.Value))
 		if found.ObjectCount++; violation != nil {
 			found.ViolationCount, found.Violations = found.ViolationCount+1, append(found.Violations, violation)
 		}
