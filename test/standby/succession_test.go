@@ -11,9 +11,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidwall/gjson"
+
 	"github.com/dalmoor-freight/qgraph"
 	"github.com/dalmoor-freight/qgraph/internal/admin/bulk"
 	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
+	"github.com/dalmoor-freight/qgraph/internal/base/committime"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/session"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
@@ -288,4 +291,30 @@ func TestLagIgnoresTheJumpOfAPromotion(t *testing.T) {
 	if !slices.ContainsFunc(consumers, func(c qgraph.Consumer) bool { return c.Name == "stopped" && !c.Expired && c.Lag < 2*stepTimeout }) {
 		t.Errorf("got the consumers %+v, expected one with a lag of seconds", consumers)
 	}
+}
+
+func TestArchiveContinuesAcrossAJumpOfTheCommitClock(t *testing.T) {
+	s, archivePath := startRestoreTarget(t), t.TempDir()
+	client := connectClient(t, s)
+	addAndWait := func(expected int64) {
+		requireNoError(t, client.Update(newStepContext(t), func(tx *qgraph.Tx) error { return tx.Add("depot", "loads", 1) }))
+		waitUntil(t, func() error {
+			output, err := s.runCommand("export", "--archive", archivePath, "--as-of=latest")
+			if actual := gjson.Get(output, "counters.loads").Int(); err == nil && actual != expected {
+				return fmt.Errorf("the archive has %q, expected %d loads", output, expected)
+			}
+			return err
+		})
+	}
+	s.expectSuccess("put", "depot", "")
+	writer := s.startCommand("backup", "--continuous", archivePath)
+	addAndWait(1)
+	addAndWait(2)
+	_, err := connectSession(t, s).CallAnyServer(newStepContext(t), &wire.AdminRequest{RaiseCommitClock: committime.ComputeFloor(0)})
+	requireNoError(t, err)
+	addAndWait(3)
+	writer.kill()
+	s.startCommand("backup", "--continuous", archivePath, "--full-interval=1s")
+	addAndWait(4)
+	addAndWait(5)
 }
