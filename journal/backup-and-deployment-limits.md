@@ -16,4 +16,5 @@ The remaining way is to issue each pod's certificate inside Kubernetes, which is
 
 **The backup command of the release with cluster version 2 omits roles and schemas** if it is still used after the upgrade. It does not
 know them. Its requests have no version, and equal those of the next release's `export`, `verify`, `restore` and `function list`, which must keep
-working during a rolling upgrade. So servers cannot refuse only that command. The upgrade procedure replaces it.
+working during a rolling upgrade. So servers cannot refuse only that command. The upgrade procedure replaces it. A model-run test confirmed the
+loss. `restore` and `restore --check` now say what such a backup lacks (`TestCheckSaysWhatFormatVersion1Lacks`), which is no fix.

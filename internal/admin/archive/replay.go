@@ -195,6 +195,8 @@ func (r *Replay) WriteTemporaryBackup(ctx context.Context) (*os.File, error) {
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
+	} else if r.full.isVersion1 {
+		r.Progress.Report(backup.Version1Warning + ", unless it has changed them after its upgrade and that full backup")
 	}
 	return file, nil
 }

@@ -160,6 +160,16 @@ func ReadBlocks(input io.Reader, visit func(*wire.BackupBlock) error) (*wire.Bac
 	return summary, nil
 }
 
+// Version1Warning is for a restore of format version 1, whose command may have been used after its cluster's upgrade.
+const Version1Warning = "warning: an earlier release has written the backup, which omits schemas, roles, revocations, retention and consumers; " +
+	"set those that the source had"
+
+// hasVersion1 does not consume input.
+func hasVersion1(input *bufio.Reader) bool {
+	header, _ := input.Peek(len(magic) + 4) // ReadBlocks reports a short or unreadable file
+	return bytes.Equal(header, binary.LittleEndian.AppendUint32([]byte(magic), 1))
+}
+
 func newTruncationError(offset int64) error {
 	return fmt.Errorf("%w: it is truncated, in the block at byte %d", errDamaged, offset)
 }

@@ -47,6 +47,24 @@ func TestEveryDamageIsDetected(t *testing.T) {
 	}
 }
 
+type recordingProgress struct {
+	SilentProgress
+	messages []string
+}
+
+func (p *recordingProgress) Report(message string) { p.messages = append(p.messages, message) }
+
+func TestCheckSaysWhatFormatVersion1Lacks(t *testing.T) {
+	for version, expected := range map[byte][]string{1: {Version1Warning}, formatVersion: nil} {
+		file, _ := buildFile(t, 1)
+		file[len(magic)] = version
+		progress := new(recordingProgress)
+		if _, err := Check(bytes.NewReader(file), progress); err != nil || !slices.Equal(progress.messages, expected) {
+			t.Errorf("version %d gave the error %v and the reports %q, expected %q", version, err, progress.messages, expected)
+		}
+	}
+}
+
 func FuzzReadFile(f *testing.F) {
 	file, _ := buildFile(f, 2)
 	f.Add(file)

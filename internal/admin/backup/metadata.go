@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -40,7 +41,11 @@ func readMetadata(input io.Reader, progress Progress) (*wire.BackupSummary, back
 	progress.Start("checking objects", -1)
 	var deployments []*wire.FunctionDeployment
 	var objects []*wire.SnapshotObject
-	summary, err := ReadBlocks(input, func(block *wire.BackupBlock) error {
+	buffered := bufio.NewReader(input)
+	if hasVersion1(buffered) {
+		progress.Report(Version1Warning)
+	}
+	summary, err := ReadBlocks(buffered, func(block *wire.BackupBlock) error {
 		progress.Advance(len(block.Objects))
 		if block.Deployment != nil {
 			deployments = append(deployments, block.Deployment)
