@@ -7,7 +7,7 @@ import (
 )
 
 func TestRestoredReplacementTakesOverWithAPausedExpiry(t *testing.T) {
-	source, target, layout := newRegistry(), newRegistry(), &wire.Layout{ClusterVersion: uint32(wire.Version4)}
+	source, target, layout := newRegistry(), newRegistry(), &wire.Layout{ClusterVersion: wire.Version4}
 	source.CreateIndex(&wire.IndexDefinition{Name: "events", Fields: []string{"at:time"}}, wire.Version4)
 	source.finishWork(func() {})
 	source.ReplaceIndex(&wire.IndexDefinition{Name: "events", Fields: []string{"at:time"}, ExpireAfterSeconds: new(uint32(60))}, wire.Version4)
