@@ -32,7 +32,11 @@ func (p *changePrinter) readConsumer(command *cobra.Command, client *qgraph.Clie
 		return err
 	}
 	if output.Mode().IsRegular() {
-		return p.consumeBatches(command.Context(), client, maxFileBatchLength, p.saveBatch)
+		file := newLineFile(os.Stdout)
+		defer file.closeReader()
+		return p.consumeBatches(command.Context(), client, maxFileBatchLength, func(batch []qgraph.CommittedTransaction) error {
+			return file.saveLines(formatTransactions(batch, p.asJSON).Bytes())
+		})
 	}
 	consumers, err := client.ListConsumers(command.Context())
 	if err != nil {
@@ -61,14 +65,6 @@ func (p *changePrinter) runHandler(batch []qgraph.CommittedTransaction) error {
 		return fmt.Errorf("the command of --exec has failed, so its %d transactions are delivered again: %w", len(batch), err)
 	}
 	return nil
-}
-
-// saveBatch prints batch to a regular file.
-func (p *changePrinter) saveBatch(batch []qgraph.CommittedTransaction) error {
-	if err := p.printTransactions(batch); err != nil {
-		return err
-	}
-	return os.Stdout.Sync()
 }
 
 // consumeBatches starts Consume again whenever its batches could exceed the limit.

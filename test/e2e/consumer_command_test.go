@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
@@ -56,4 +57,33 @@ func TestChangesCommandAcknowledgesOnlyWhatAHandlerConfirms(t *testing.T) {
 
 	expectFailure(t, "--exec needs", "changes", "--exec=cat", address)
 	expectFailure(t, `no consumer "absent"`, "changes", "--consumer=absent", address)
+}
+
+func TestChangesCommandAppendsOnlyWholeLines(t *testing.T) {
+	address := startClusterAt(t, reserveAddresses(t, 1)).formatAddressFlag()
+	expectSuccess(t, "changes", "enable", address)
+	expectSuccess(t, "changes", "consumer", "create", "billing", address)
+	path := filepath.Join(t.TempDir(), "changes.jsonl")
+	appendChanges := func(shellPrefix string) (content string, err error) {
+		script := shellPrefix + `exec "$0" changes --consumer=billing --json "$1" >> "$2"`
+		err = exec.CommandContext(newStepContext(t), "sh", "-c", script, clustertest.BuildBinary(t), address, path).Run()
+		data, readErr := os.ReadFile(path)
+		requireNoError(t, readErr)
+		return string(data), err
+	}
+	const tornLine = `{"cursor":"left by a crash`
+	requireNoError(t, os.WriteFile(path, []byte(tornLine), 0o600))
+	expectSuccess(t, "put", "invoice/1", strings.Repeat("x", 4096), address)
+	if content, err := appendChanges("ulimit -f 1; "); err == nil || content != tornLine {
+		t.Errorf("with room for one block, the error is %v and the file has %.80q, expected an error and no change", err, content)
+	}
+	_, err := appendChanges("")
+	requireNoError(t, err)
+	expectSuccess(t, "put", "invoice/2", "unpaid", address)
+	content, err := appendChanges("")
+	requireNoError(t, err)
+	lines := strings.Split(content, "\n")
+	if len(lines) != 4 || lines[0] != tornLine || !json.Valid([]byte(lines[1])) || !json.Valid([]byte(lines[2])) {
+		t.Errorf("the file has the lines %.80q, expected the torn one and two transactions", lines)
+	}
 }
