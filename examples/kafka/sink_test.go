@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -113,5 +114,35 @@ func TestEveryChangeArrivesInOrderDespiteFailures(t *testing.T) {
 			requireSuccess(t, fetches.Err())
 			fetches.EachRecord(checkRecord)
 		}
+	}
+}
+
+// The batch exceeds the buffer that the options ask for, as a large one exceeds the default.
+func TestNoChangeIsSentAfterARefusedOneOfItsKey(t *testing.T) {
+	const changeCount = 100
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	client := qgraphtest.NewClient(t)
+	requireSuccess(t, client.EnableChanges(ctx, qgraph.ChangeRetention{}))
+	_, err := client.CreateConsumer(ctx, "kafka", qgraph.ConsumerOptions{})
+	requireSuccess(t, err)
+	for index := range changeCount {
+		requireSuccess(t, client.Update(ctx, func(tx *qgraph.Tx) error { return tx.Put("depot", fmt.Append(nil, index)) }))
+	}
+	cluster, err := kfake.NewCluster(kfake.NumBrokers(1), kfake.SeedTopics(1, testTopic))
+	requireSuccess(t, err)
+	defer cluster.Close()
+	var requestCount atomic.Int32
+	cluster.ControlKey(kmsg.Produce.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
+		if cluster.KeepControl(); requestCount.Add(1) != 2 {
+			return nil, nil, false
+		}
+		return refuseProduce(request.(*kmsg.ProduceRequest)), nil, true
+	})
+	producer, err := newProducer(testTopic, kgo.SeedBrokers(cluster.ListenAddrs()...), kgo.MaxBufferedRecords(10))
+	requireSuccess(t, err)
+	defer producer.Close()
+	if err := copyChanges(ctx, client, "kafka", producer); !errors.Is(err, kerr.TopicAuthorizationFailed) || requestCount.Load() != 2 {
+		t.Errorf("the sink has ended with %v after %d requests, expected the refusal of the second, and no third", err, requestCount.Load())
 	}
 }
