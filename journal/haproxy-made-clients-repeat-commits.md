@@ -18,7 +18,22 @@ the first request of an HTTP/1.1 connection. A maintainer describes this as inte
 | Refuse commits without a key | Not tried. It breaks documented programs. |
 | An inner frontend, with one HTTP/1.1 connection per write | Chosen. It answers 502, which the outer one passes on. |
 
-The inner connection is an abstract Unix socket that is named after the configuration's path, so two proxies on one host do not share it. Reads and watches bypass it, and connections to the servers are still reused.
+The inner connection is an abstract Unix socket that is named after the configuration's path, so two proxies on one host do not share it. Reads and watches bypass it.
+
+The first version took 7.6 ms per commit instead of 1.6, because HAProxy gives the first request of a connection a new one to its server. So writes have a backend with `http-reuse always`. It is separate, so that they
+share no connection with a slow reader of a stream.
+
+## Results
+
+Three alternating runs on a shared machine, median gRPC commit:
+
+| | old | new |
+|---|---|---|
+| 10 bytes | 1.3, 2.8, 1.5 ms | 1.5, 1.6, 2.0 ms |
+| 12 MB | 201, 263, 529 ms | 330, 296, 373 ms |
+
+With the old file, curl and Chromium each repeated a commit over HTTP/2 and HTTP/1.1, and reported 200. With the new one, and with nginx, each got 502. A death just after the response's header repeated 16 of 150 gRPC
+commits with the old file, and none of 1,200 with the new.
 
 No configuration covers a browser or curl whose connection to the proxy itself breaks. That needs an idempotency key, as the documents say.
 
