@@ -70,11 +70,11 @@ func convertError(err error) error {
 	return connect.NewError(findErrorCode(err), limitMessage(err, 0))
 }
 
-// convertCommitError is convertError with a detail that states the outcome. failure holds the
-// failed conditions or patch, if those are the cause.
+// convertCommitError is convertError with a detail that states the outcome. failure, which may be nil, holds
+// the failed conditions or patch, if those are the cause.
 func convertCommitError(err error, failure *qgraphv1.Failure) error {
 	code := findErrorCode(err)
-	if !errors.Is(err, errConditionFailed) && !errors.Is(err, jsonedit.ErrPatchFailed) {
+	if failure == nil || !errors.Is(err, errConditionFailed) && !errors.Is(err, jsonedit.ErrPatchFailed) {
 		failure = &qgraphv1.Failure{}
 	}
 	failure.Outcome = qgraphv1.Outcome_OUTCOME_NOT_COMMITTED

@@ -10,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/dalmoor-freight/qgraph/internal/client/jsonedit"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
 
@@ -38,5 +39,12 @@ func TestErrorOfAReadFitsInTheTrailersOfGRPC(t *testing.T) {
 func TestUnknownOutcomeOfAnIndexRequestHasTheCodeUnknown(t *testing.T) {
 	if code := connect.CodeOf(convertError(errors.Join(txn.ErrUnavailable, txn.ErrIndexOutcomeUnknown))); code != connect.CodeUnknown {
 		t.Errorf("the code is %v, expected unknown", code)
+	}
+}
+
+func TestFailedPatchOfAFunctionIsADefiniteFailure(t *testing.T) {
+	converted, _ := errors.AsType[*connect.Error](convertCommitError(jsonedit.ErrPatchFailed, nil))
+	if converted.Code() != connect.CodeAborted || len(converted.Details()) != 1 {
+		t.Errorf("the error is %v with %d details, expected aborted with a Failure", converted, len(converted.Details()))
 	}
 }
