@@ -43,12 +43,17 @@ public final class Reassign {
   /** Reads, decides, and commits on the condition that nothing that it read has changed. */
   private void reassignLoad(String shipmentKey, String targetKey) throws IOException, InterruptedException {
     for (int attempt = 0; attempt < MAX_ATTEMPTS; waitBeforeRetry(attempt++)) {
-      JsonObject shipment = getObjects(shipmentKey).get(0);
+      JsonObject shipment = requireExistence(getObjects(shipmentKey).get(0));
       String sourceKey = findRef(shipment, "truck");
       if (sourceKey.equals(targetKey)) {
         return;
       }
-      List<JsonObject> trucks = getObjects(sourceKey, targetKey);
+      // One request reads one state. With the shipment in it, an error below cannot come from two.
+      List<JsonObject> objects = getObjects(shipmentKey, sourceKey, targetKey);
+      if (!objects.get(0).equals(shipment)) {
+        continue;
+      }
+      List<JsonObject> trucks = List.of(requireExistence(objects.get(1)), requireExistence(objects.get(2)));
       long weightKg = getNumber(shipment, "weightKg");
       var conditions = List.of(requireVersion(shipment), requireVersion(trucks.get(0)), requireVersion(trucks.get(1)));
       var operations = List.of(
@@ -85,13 +90,14 @@ public final class Reassign {
 
   private List<JsonObject> getObjects(String... keys) throws IOException, InterruptedException {
     JsonArray objects = sendUntilAnswered("get", Map.of("keys", keys)).getAsJsonArray("objects");
-    List<JsonObject> result = objects.asList().stream().map(element -> element.getAsJsonObject()).toList();
-    for (JsonObject object : result) {
-      if (!object.get("exists").getAsBoolean()) {
-        throw new IOException(object.get("key") + " does not exist");
-      }
+    return objects.asList().stream().map(element -> element.getAsJsonObject()).toList();
+  }
+
+  private static JsonObject requireExistence(JsonObject object) throws IOException {
+    if (!object.get("exists").getAsBoolean()) {
+      throw new IOException(object.get("key") + " does not exist");
     }
-    return result;
+    return object;
   }
 
   /** Repeats a request that is safe to repeat. */

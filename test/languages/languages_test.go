@@ -99,10 +99,22 @@ func TestJavaExampleReassignsOnceDespiteConflictsAndLostResponses(t *testing.T) 
 	}))
 	defer proxy.Close()
 
+	// Between the two reads of the third program, its shipment leaves a truck, which is then deleted.
+	var requestCount atomic.Int32
+	racingProxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if requestCount.Add(1) == 2 {
+			runQGraph(t, local, "put", "shipment/2", `{"weightKg":0}`, "--ref", "truck=truck/scania")
+			runQGraph(t, local, "delete", "truck/sold")
+		}
+		forwarder.ServeHTTP(writer, request)
+	}))
+	defer racingProxy.Close()
+	runQGraph(t, local, "put", "truck/sold", `{"loadKg":300}`)
+
 	var programs errgroup.Group
-	for index, urls := range [][]string{{proxy.URL}, {proxy.URL, local.GetURL(1)}} {
-		key := fmt.Sprint("shipment/", index)
-		runQGraph(t, local, "put", key, fmt.Sprintf(`{"weightKg":%d}`, 100*(index+1)), "--ref", "truck=truck/volvo")
+	for index, urls := range [][]string{{proxy.URL}, {proxy.URL, local.GetURL(1)}, {racingProxy.URL}} {
+		key, truck := fmt.Sprint("shipment/", index), []string{"volvo", "volvo", "sold"}[index]
+		runQGraph(t, local, "put", key, fmt.Sprintf(`{"weightKg":%d}`, 100*(index+1)), "--ref", "truck=truck/"+truck)
 		programs.Go(func() error {
 			arguments := append([]string{"-cp", gsonPath + ":" + classDirectory, "Reassign", key, "truck/scania"}, urls...)
 			if output, err := exec.CommandContext(t.Context(), "java", arguments...).CombinedOutput(); err != nil {

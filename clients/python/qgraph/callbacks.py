@@ -9,14 +9,16 @@ from types import FrameType
 
 
 def require_completion(name: str, result: object, may_be_lazy: bool = False) -> None:
-    """Raise TypeError if result shows that the parameter name has returned before doing its work.
+    """Raise TypeError if result, or an element of such a list, shows that the parameter name has returned before doing its work.
 
     may_be_lazy admits a generator or a map, for a function that has no effects.
     """
-    if isinstance(result, Awaitable | AsyncGenerator | Future) or (not may_be_lazy and isinstance(result, Generator | map)):
-        if inspect.iscoroutine(result):
-            result.close()  # avoids the warning that it was never awaited
-        raise TypeError(f"{name} has returned a {type(result).__name__} object, expected a synchronous function that finishes its work")
+    values = result if isinstance(result, list | tuple) else [result]
+    for kind in set(map(type, values)):
+        if issubclass(kind, Awaitable | AsyncGenerator | Future) or (not may_be_lazy and issubclass(kind, Generator | map)):
+            for coroutine in filter(inspect.iscoroutine, values):
+                coroutine.close()  # avoids the warning that it was never awaited
+            raise TypeError(f"{name} has returned a {kind.__name__} object, expected a synchronous function that finishes its work")
 
 
 def is_from_signal_handler(error: BaseException) -> bool:

@@ -336,7 +336,8 @@ class ClientTest(unittest.TestCase):
 
         self.client.send_request("consumers/create", {"name": "deferring", "prefixes": [self.key]})
         self.put_json(self.key, 1)
-        for function in run_coroutine, run_async_generator, run_generator, lambda _: map(print, []), lambda _: Future():
+        wrappers = lambda _: map(print, []), lambda _: Future(), lambda _: [run_coroutine(1), run_coroutine(2)]
+        for function in run_coroutine, run_async_generator, run_generator, *wrappers:
             self.assertRaises(TypeError, self.client.update, lambda tx, function=function: (tx.delete(self.key), function(tx))[1])
             stop = threading.Event()
             self.assertRaises(TypeError, self.client.consume, "deferring", lambda batch, f=function, s=stop: s.set() or f(batch), stop=stop)

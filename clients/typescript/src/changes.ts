@@ -1,4 +1,5 @@
 import { create, fromBinary, type MessageInitShape } from "@bufbuild/protobuf";
+import { requireCompletion } from "./completion.js";
 import { type CallOptions, Deadline } from "./deadline.js";
 import { conflictSignal, hasCode, QGraphError } from "./errors.js";
 import { checkCount, checkKey, checkName, checkText, limits } from "./keyspace.js";
@@ -295,7 +296,7 @@ export class ChangeFeed {
         if (page.transactions.length === 0) continue;
         const lease = { consumer: name, lease: page.lease };
         renewal = this.#startRenewals(lease);
-        await handle(decodeTransactions(page, partition));
+        requireCompletion("handle", await handle(decodeTransactions(page, partition)));
         await this.#outlastOutages(signal, () => this.#send({ settle: { ...lease, settlement: wire.Settlement.ACKNOWLEDGE } }, {}));
       } catch (error) {
         // If the release fails, the lease expires.

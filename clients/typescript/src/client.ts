@@ -3,10 +3,10 @@ import { fetchOutcome, resolveAttempt } from "./attempt.js";
 import { FunctionCaller } from "./call.js";
 import { ChangeFeed, checkAnnotation } from "./changes.js";
 import { type CallOptions, Deadline } from "./deadline.js";
-import { QGraphError } from "./errors.js";
+import { QGraphError, ResultDecodeError } from "./errors.js";
 import { createIndex, dropIndex, type Index, type IndexStatus, listIndexes } from "./indexes.js";
 import { encodeJson } from "./json.js";
-import { encodeText, loadHashFunction } from "./keyspace.js";
+import { checkText, encodeText, loadHashFunction } from "./keyspace.js";
 import { LockTable } from "./lock.js";
 import type { ClientOptions, IdempotentOptions, TransactionOptions } from "./options.js";
 import { checkMaxQueueDelay } from "./queuedelay.js";
@@ -70,6 +70,7 @@ export class Client {
       if (typeof argument !== "string" && !ArrayBuffer.isView(argument)) {
         throw new QGraphError("invalid", "argument is neither a string nor a Uint8Array; see callJson");
       }
+      if (typeof argument === "string") checkText("argument", argument, Infinity);
       const encoded = typeof argument === "string" ? encodeText(argument) : new Uint8Array(argument);
       const input = { name, key, argument: encoded, idempotencyKey: options.idempotencyKey, annotation: checkAnnotation(options.annotation) };
       const result = await new FunctionCaller(this.#createRequester(deadline, options), input).execute();
@@ -79,10 +80,14 @@ export class Client {
     });
   }
 
-  /** Is `call` with an argument and a result in JSON. An empty result is undefined. */
+  /** Is `call` with an argument and a result in JSON. An empty result is undefined. A ResultDecodeError means that the call has committed. */
   async callJson<T = unknown>(name: string, key: string, argument: unknown = null, options?: Partial<IdempotentOptions>): Promise<T> {
     const result = await this.call(name, key, encodeJson(argument), options);
-    return (result.length === 0 ? undefined : JSON.parse(new TextDecoder().decode(result))) as T;
+    try {
+      return (result.length === 0 ? undefined : JSON.parse(new TextDecoder("utf-8", { fatal: true }).decode(result))) as T;
+    } catch (cause) {
+      throw new ResultDecodeError(result, cause);
+    }
   }
 
   /** Is `resolve` for the PendingError of a call. It returns the result, or undefined if the call has not committed. */

@@ -84,6 +84,18 @@ export class PendingError extends Error {
   }
 }
 
+/** A call has committed, but `callJson` cannot decode its `result`. It is not a QGraphError. */
+export class ResultDecodeError extends Error {
+  override readonly name = "ResultDecodeError";
+  readonly committed = true;
+  constructor(
+    readonly result: Uint8Array,
+    cause: unknown,
+  ) {
+    super(`qgraph: the call has committed, but its result is not JSON: ${String(cause)}`, { cause });
+  }
+}
+
 /** Reports whether error is a QGraphError with one of the given codes. */
 export function hasCode(error: unknown, ...codes: ErrorCode[]): error is QGraphError {
   return error instanceof QGraphError && codes.includes(error.code);

@@ -2,7 +2,7 @@ export type { Change, ChangeFeed, ChangePage, ChangesOptions, CommittedTransacti
 export { Client } from "./client.js";
 export type { Conflict } from "./conflicts.js";
 export type { CallOptions } from "./deadline.js";
-export { BoundError, type ErrorCode, FunctionError, hasCode, PendingError, QGraphError, UniqueViolationError } from "./errors.js";
+export { BoundError, type ErrorCode, FunctionError, hasCode, PendingError, QGraphError, ResultDecodeError, UniqueViolationError } from "./errors.js";
 export type { Index, IndexStatus } from "./indexes.js";
 export { GraphObject, type Ref } from "./object.js";
 export type { ClientOptions, IdempotentOptions, Stats, TlsOptions, TransactionOptions } from "./options.js";

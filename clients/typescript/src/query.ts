@@ -21,9 +21,9 @@ export interface Query {
   /** Selects the strings that start with it. Like `start` and `end`, it applies to the index's next field, or else to the key. */
   prefix?: string;
   /** The lowest value, also in reverse order. One bound alone selects only values of its JSON type. */
-  start?: QueryValue;
+  start?: NonNullable<QueryValue>;
   /** Is above the highest value. */
-  end?: QueryValue;
+  end?: NonNullable<QueryValue>;
   /** Omits the values that equal `start`. */
   excludeStart?: boolean;
   /** Adds the values that equal `end`. */
@@ -80,6 +80,11 @@ function encodeValue(name: string, value: QueryValue): string {
   return encodeJson(value);
 }
 
+function encodeBound(name: string, value: QueryValue | undefined): string {
+  if (value === null) throw new QGraphError("invalid", `${name} is null; omit it for no bound, or select null with equal`);
+  return value === undefined ? "" : encodeValue(name, value);
+}
+
 /** Returns query as a message, which a server checks. A limit of 0 becomes no limit. */
 export function encodeQuery(query: Query): wire.Query {
   const { index = "", refersTo = "", equal = [], prefix = "", start, end, limit = Infinity, cursor = "", ...flags } = query;
@@ -91,8 +96,8 @@ export function encodeQuery(query: Query): wire.Query {
   return create(wire.QuerySchema, {
     ...{ index, refersTo, prefix, cursor },
     equal: equal.map((value: QueryValue) => encodeValue("equal", value)),
-    start: start === undefined ? "" : encodeValue("start", start),
-    end: end === undefined ? "" : encodeValue("end", end),
+    start: encodeBound("start", start),
+    end: encodeBound("end", end),
     limit: Number.isSafeInteger(limit) ? BigInt(limit) : 0n,
     ...{ excludesStart: !!excludeStart, includesEnd: !!includeEnd, isReverse: !!reverse, omitsObjects: !!keysOnly },
   });

@@ -1,3 +1,4 @@
+import { refuseGenerator } from "./completion.js";
 import { TransactionHandle } from "./handle.js";
 import { limits } from "./keyspace.js";
 import type { ReadSet } from "./reads.js";
@@ -44,7 +45,9 @@ export class Run {
     requester.callGapStartMs = performance.now();
     const startMs = requester.callGapStartMs - requester.totalCallMs;
     try {
-      return await this.#scope.execute(() => requester.deadline.race(Promise.resolve(body(new TransactionHandle(this, this.#scope)))));
+      const result = await this.#scope.execute(() => requester.deadline.race(Promise.resolve(body(new TransactionHandle(this, this.#scope)))));
+      if (!this.isReadOnly) refuseGenerator("body", result);
+      return result;
     } finally {
       const endMs = performance.now();
       requester.recordCallGap(endMs);

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { fileURLToPath } from "node:url";
-import { Client, FunctionError, hasCode, PendingError } from "@dalmoor-freight/qgraph";
+import { Client, FunctionError, hasCode, PendingError, ResultDecodeError } from "@dalmoor-freight/qgraph";
 import { TestCluster, waitUntil } from "./cluster.js";
 
 let cluster: TestCluster;
@@ -37,12 +37,23 @@ test("a repeated idempotency key returns the stored result, and refuses another 
   await assert.rejects(client.callJson("increment", "7", 8, { idempotencyKey: "a" }), { code: "idempotency_key_reused" });
 });
 
+test("a result that is not JSON is reported as committed", async () => {
+  for (const value of [new TextEncoder().encode("booked"), Uint8Array.of(0x22, 0xff, 0x22)]) {
+    await client.update((tx) => tx.put("9", value));
+    const error = await client.callJson("consume", "9", 9).catch((error: unknown) => error);
+    assert.ok(error instanceof ResultDecodeError, String(error));
+    assert.deepEqual([error.committed, error.result], [true, value]);
+    assert.equal((await client.view((tx) => tx.getMany(["9"])))[0].exists, false);
+  }
+});
+
 test("a function's error has a code", async () => {
   await assert.rejects(client.call("put-and-fail", "a", "a"), { code: "function_failed", functionCode: "over_capacity" });
   await assert.rejects(client.call("get", "a", "a"), (error) => error instanceof FunctionError && hasCode(error, "not_found"));
   await assert.rejects(client.call("absent", "a"), { functionCode: "unknown_function" });
   await assert.rejects(client.call("bad name", "a"), { code: "invalid" });
   await assert.rejects(client.call("get", "a", { key: "a" } as never), { code: "invalid" });
+  await assert.rejects(client.call("get", "a", "\ud800"), { code: "invalid", message: /lone surrogate/ });
   await assert.rejects(client.call("get", "a", new Uint8Array(2 << 20)), { code: "too_large" });
 });
 

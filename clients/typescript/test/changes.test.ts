@@ -123,3 +123,14 @@ test("partitions have each change once, and a key's changes are found by key and
   const later = await client.changes.read({ after: "earliest", key: "part/1", since: new Date(transactions[1]!.time.getTime() + 1) });
   assert.deepEqual(later.transactions, []);
 });
+
+test("a function that defers its work commits and acknowledges nothing", async () => {
+  await client.changes.createConsumer("deferring", { prefixes: ["deferred/"] });
+  await client.update((tx) => tx.put("deferred/1", ""));
+  const generators = [function* () {}, async function* () {}];
+  for (const body of generators) await assert.rejects(client.update(body as never), { code: "invalid", message: /generator/ });
+  for (const handle of [...generators, (batch: unknown[]) => batch.map(async () => {})]) {
+    const signal = AbortSignal.timeout(60_000);
+    await assert.rejects(client.changes.consume("deferring", handle as never, { signal }), { code: "invalid", message: /handle has returned/ });
+  }
+});

@@ -77,6 +77,9 @@ test("a sum is exact, and is watched beside a traversal from a query", async () 
   for (const [limit, field] of [[0, "weight"], [1, "weight"], [undefined, ""], [undefined, "other"]] as const) {
     await assert.rejects(client.view((tx) => tx.sum({ ...query, ...(limit !== undefined && { limit }) }, field)), { code: "invalid" });
   }
+  for (const name of ["start", "end"]) {
+    await assert.rejects(client.view((tx) => tx.count({ ...query, [name]: null })), { code: "invalid", message: /is null; omit it/ });
+  }
   assert.throws(() => client.watch({ keys: ["a"], count: true }), { code: "invalid" });
   assert.throws(() => client.watch({ query, traversal: { roots: ["a"] } }), { code: "invalid" });
   assert.throws(() => client.watch({ traversal: {} }), { code: "invalid" });

@@ -56,12 +56,17 @@ func EncodeQuery(query Query) (encoded *wire.Query, err error) {
 	for _, value := range query.Equal {
 		encoded.Equal = append(encoded.Equal, encodeValue("Equal", value))
 	}
-	if query.Start != nil {
-		encoded.Start = encodeValue("Start", query.Start)
+	encodeBound := func(name string, value any) string {
+		if value == nil {
+			return ""
+		}
+		text := encodeValue(name, value)
+		if _, isLiteral := value.(json.RawMessage); text == "null" && !isLiteral { // such as a nil *time.Time
+			return ""
+		}
+		return text
 	}
-	if query.End != nil {
-		encoded.End = encodeValue("End", query.End)
-	}
+	encoded.Start, encoded.End = encodeBound("Start", query.Start), encodeBound("End", query.End)
 	return encoded, err
 }
 
