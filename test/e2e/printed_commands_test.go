@@ -32,9 +32,13 @@ func TestCommandsPrintedInADrillDoNotReachProduction(t *testing.T) {
 	for _, expected := range []string{"consumer reset", "resume-expiry", "cluster promote"} {
 		expectText(t, commands, expected)
 	}
-	shell := exec.CommandContext(newStepContext(t), "bash", "-ec", `qgraph() { "$0" "$@"; }`+"\n"+commands, clustertest.BuildBinary(t))
-	if output, err := shell.CombinedOutput(); err != nil {
-		t.Fatalf("the commands\n%s\nreturned %v:\n%s", commands, err, output)
+	for command := range strings.Lines(commands) {
+		shell := exec.CommandContext(newStepContext(t), "bash", "-c", `qgraph() { "$0" "$@"; }; `+command, clustertest.BuildBinary(t))
+		if output, err := shell.CombinedOutput(); strings.Contains(command, "cluster promote") {
+			expectText(t, string(output), "a drill needs no promotion") // only the copy refuses it so
+		} else if err != nil {
+			t.Fatalf("%s returned %v:\n%s", command, err, output)
+		}
 	}
 
 	expectText(t, expectSuccess(t, "changes", "--consumer=billing"), "unpaid")
