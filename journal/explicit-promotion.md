@@ -30,6 +30,6 @@ Administrative commands still refuse two clusters, because they must not guess t
 
 ## What it does not do
 
-- It does not fence the source. A client that can still reach the source stays there. Fencing needs the source's addresses or a witness, and belongs to a standby. It can start from `Restore.is_promoted`.
+- It did not fence the source, [until a backup described its cluster](restored-cluster-without-a-fence.md).
 - A released client that starts while only the copy answers uses it: the server cannot know that client's other addresses.
 - The promotion is not a system object, because a `Welcome` is built from the layout. It needs no expected version either, since nothing unsets it. It names the restore, so a delayed copy cannot promote a later one.
