@@ -1,6 +1,6 @@
 # Two successors of one primary both served
 
-- **Found by** a model, which extended the model of three clusters by one property: once every fence is confirmed, at most one cluster serves.
+- **Found by** a model's reading of the manual, which admitted it. The model of three clusters now requires that at most one serves once every fence is confirmed.
 - **Symptom.** Two standbys or restores of one primary were promoted. Both fenced it, both reported that, and both served.
 - **Cause.** The lower term yields when a reply shows the higher one. But if its fence came first, it had stopped asking, and the higher fence then overwrote the only trace of it.
 - **Options.** [Polling for ever](standby.md#which-of-two-unrelated-promotions-wins) was rejected earlier. A reply with the previous fence is not repeatable, and misses a fence that a peer has passed on.
