@@ -22,6 +22,7 @@ func newPromoteCommand() (*cobra.Command, func(*clusterOperation, context.Contex
 			"For a standby this is a planned switch, which loses nothing, and makes the primary its standby. With\n" +
 			"--accept-loss it does not need the primary, and fences that as soon as it answers. If the command is\n" +
 			"interrupted, run it again, or cancel the switch by running it on the paused primary.\n" +
+			"On a former primary, --accept-loss overrides every earlier promotion, and expires the consumers.\n" +
 			"A restored cluster fences the source of its backup as soon as that answers, so do not promote the cluster\n" +
 			"of a drill. If the source serves now, the command fails unless it has --accept-loss.",
 		Args: cobra.NoArgs,
@@ -33,7 +34,7 @@ func newPromoteCommand() (*cobra.Command, func(*clusterOperation, context.Contex
 		current, _, err := o.sendRequest(ctx, &wire.AdminRequest{GetLayout: true, IsLinearizable: true})
 		if err != nil {
 			return err
-		} else if standby.HasRole(current.Layout) {
+		} else if options.AppliesTo(current.Layout) {
 			return o.promoteStandby(ctx, options)
 		}
 		return o.promoteRestoredCluster(ctx, current.Layout, options.AcceptsLoss)

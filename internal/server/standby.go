@@ -33,7 +33,10 @@ func (s *Server) runStandbyTasks(ctx context.Context) {
 		role := layout.ClusterRole
 		isLeader := role != nil && s.IsLeader(keyspace.FindShard(keyspace.StandbyProgressKey, uint32(len(layout.Shards))))
 		for _, former := range role.GetSuccession().ListUnfenced() {
-			if previous := fencers[former.Id]; previous == nil || previous.fence.Term != role.Term {
+			if len(former.Addresses) == 0 && layout.Fence.GetId() == former.Id { // a standby's first fence has its addresses
+				former = layout.Fence
+			}
+			if previous := fencers[former.Id]; previous == nil || previous.fence.Term != role.Term || len(previous.former.Addresses) == 0 {
 				fencers[former.Id] = newFencer(s, former, layout.DescribeAsRemote())
 			}
 			if isLeader {
@@ -121,7 +124,7 @@ func (f *fencer) startRequests(ctx context.Context, requests *sync.WaitGroup) {
 			f.isInFlight[index].Store(false)
 		})
 	}
-	// The backup of an earlier release has no addresses of its cluster.
+	// The addresses of a standby, or of the cluster of an earlier release's backup, may be unknown.
 	if len(f.former.Addresses) > 0 && unconfirmedCount <= f.former.FaultTolerance && f.recordFencing(ctx, f.former.Id, nil) == nil {
 		f.server.logger.Info("the former primary has saved the fence", "cluster", fmt.Sprintf("%016x", f.former.Id), "term", f.fence.Term)
 	}

@@ -81,7 +81,7 @@ type termState struct {
 type termModel struct {
 	mutation          Mutation
 	maxPromotionCount uint8
-	// hasRivals lets a reply name further clusters to fence, and requires that one cluster serves in the end.
+	// hasRivals lets a reply name further clusters to fence, and a cluster that serves be promoted. It requires that one cluster serves in the end.
 	hasRivals bool
 }
 
@@ -101,7 +101,7 @@ func (m *termModel) VisitSuccessors(current *termState, visit func(explore.Step,
 		}
 	}
 	for _, own := range current.sites {
-		if !own.serves() && current.promotionCount < m.maxPromotionCount {
+		if (!own.serves() || m.hasRivals) && current.promotionCount < m.maxPromotionCount {
 			step(explore.NewStep("%d is promoted", own.index), func(s *termState) { m.promoteSite(s, own.index, clockStep*(s.promotionCount+1)) })
 			step(explore.NewStep("%d is promoted with a slow clock", own.index), func(s *termState) { s.hasSlowClock = true; m.promoteSite(s, own.index, 0) })
 		}
@@ -124,6 +124,8 @@ func (m *termModel) promoteSite(s *termState, index, clockTime uint8) {
 	former := own.fence
 	if own.isStandby {
 		former = own.primary
+	} else if own.serves() { // it may know none of its standbys
+		former = remote{index: index}
 	}
 	if m.mutation == OwnFencesAreDropped {
 		own.unfenced = 0

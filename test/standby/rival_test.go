@@ -1,7 +1,9 @@
 package standby
 
 import (
+	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/dalmoor-freight/qgraph"
@@ -79,4 +81,34 @@ func TestLaterOfTwoPromotedStandbysFencesTheOther(t *testing.T) {
 	east.waitUntilFencesAreConfirmed()
 	waitUntil(t, func() error { return putObject(newStepContext(t), client, "key", "in the east") })
 	east.expectValue("key", "in the east")
+}
+
+func TestPromotionOfAReturnedPrimaryWinsBeforeItsFenceArrives(t *testing.T) {
+	north, south, follower := startPair(t)
+	north.expectSuccess("changes", "consumer", "create", "billing")
+	waitUntil(t, func() error {
+		if output := north.expectSuccess("changes", "consumer", "list"); !strings.Contains(output, "standby-") {
+			return fmt.Errorf("the consumers are %q, expected that of the standby", output)
+		}
+		return nil
+	})
+	follower.kill()
+	client := connectClient(t, north, south)
+	north.forEachServer(north.Kill)
+	south.expectSuccess("cluster", "promote", "--accept-loss")
+	waitUntil(t, func() error { return putObject(newStepContext(t), client, "key", "in the south") })
+	south.forEachServer(south.Kill)
+	north.forEachServer(north.Restart)
+	requireNoError(t, north.WaitUntilReady(newStepContext(t)))
+
+	expectText(t, north.expectSuccess("cluster", "promote", "--accept-loss"), "it lacks the transactions")
+	north.expectFailure("reset it", "changes", "--consumer=billing", "--exec=cat")
+	north.expectSuccess("changes", "consumer", "reset", "billing", "--after=latest")
+	north.expectSuccess("cluster", "promote", "--accept-loss")
+	waitUntil(t, func() error { return putObject(newStepContext(t), client, "key", "in the north") })
+	expectText(t, north.expectSuccess("changes", "--consumer=billing", "--exec=cat"), "in the north")
+	south.forEachServer(south.Restart)
+	south.waitUntilFenced()
+	north.waitUntilFencesAreConfirmed()
+	north.expectValue("key", "in the north")
 }

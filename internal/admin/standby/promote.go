@@ -27,9 +27,9 @@ type PromotionOptions struct {
 	Report func(message string)
 }
 
-// HasRole reports whether Promote applies to the cluster of layout.
-func HasRole(layout *wire.Layout) bool {
-	return layout.ClusterRole.GetChangeCount() > 0 && !layout.IsUnpromotedCopy() || layout.IsStandby() || layout.IsFrozen()
+// AppliesTo reports whether Promote with o applies to the cluster of layout.
+func (o PromotionOptions) AppliesTo(layout *wire.Layout) bool {
+	return (o.AcceptsLoss || layout.ClusterRole.GetChangeCount() > 0) && !layout.IsUnpromotedCopy() || layout.IsStandby() || layout.IsFrozen()
 }
 
 // Promote makes target a primary that accepts writes, and returns its layout. It may be repeated.
@@ -42,32 +42,13 @@ func Promote(ctx context.Context, target *Cluster, options PromotionOptions) (*w
 		return promoteStandby(ctx, target, layout, options)
 	case layout.IsFenced() && !options.AcceptsLoss:
 		return nil, fmt.Errorf("%s; only if that cluster is lost, add --accept-loss, which gives up all that it has committed", layout.DescribeRefusal())
-	case layout.IsFenced():
-		return promoteFenced(ctx, target, layout, options)
+	case options.AcceptsLoss:
+		return promoteAgain(ctx, target, layout, options)
 	case layout.IsFrozen():
 		options.Report("cancelling the switch to the standby")
 		return target.changeRole(ctx, layout, func(change *wire.ClusterRoleChange) { change.Role.IsPaused = false })
 	}
 	return layout, nil
-}
-
-// promoteFenced first expires the consumers, which may have moved to the successor and processed transactions that are now lost.
-func promoteFenced(ctx context.Context, target *Cluster, layout *wire.Layout, options PromotionOptions) (*wire.Layout, error) {
-	var expired []*wire.Consumer
-	err := target.runWithRole(ctx, func(tx *txn.Tx, role *wire.ClusterRole) (err error) {
-		if role.GetChangeCount() != layout.ClusterRole.GetChangeCount() {
-			return errRoleOutdated
-		}
-		expired, err = expireOwnConsumers(tx)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	target.reportExpiredConsumers(options.Report, expired)
-	return checkServing(target.changeRole(ctx, layout, func(change *wire.ClusterRoleChange) {
-		layout.MakePrimary(change.Role, layout.ComputeNextTerm(0, options.StartedAt), &wire.Succession{Former: layout.Fence})
-	}))
 }
 
 // checkServing takes the result of a promotion's change of the role.

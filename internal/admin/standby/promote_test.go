@@ -136,6 +136,11 @@ func TestStalledSwitchDoesNotAdoptALaterHandover(t *testing.T) {
 }
 
 func TestAcceptedLossExpiresTheConsumersOfAPreparedSwitch(t *testing.T) {
+	t.Run("lossless", func(t *testing.T) { acceptLossOfPreparedSwitch(t, true) })
+	t.Run("after an interrupted command of version 3", func(t *testing.T) { acceptLossOfPreparedSwitch(t, false) })
+}
+
+func acceptLossOfPreparedSwitch(t *testing.T, isLossless bool) {
 	north, south := startPair(t)
 	_, err := north.getFeed().PutConsumer(t.Context(), &wire.PutConsumerRequest{Consumer: &wire.Consumer{Name: "billing"}})
 	requireNoError(t, err)
@@ -146,6 +151,10 @@ func TestAcceptedLossExpiresTheConsumersOfAPreparedSwitch(t *testing.T) {
 	requireNoError(t, err)
 	_, err = interrupted.store.prepareToServe(t.Context(), stored, plannedOptions.Report)
 	requireNoError(t, err)
+	requireNoError(t, interrupted.store.editControl(t.Context(), func(_ *txn.Tx, stored *control) error {
+		stored.Promotion.IsLossless = isLossless
+		return nil
+	}))
 
 	requirePromotion(t, south, unplannedOptions)
 	if consumers, err := south.getFeed().ListConsumers(t.Context()); err != nil || len(consumers) != 1 || !consumers[0].IsExpired {

@@ -19,6 +19,7 @@ const (
 	retryInterval = 250 * time.Millisecond
 	// At each maintenanceInterval, a replicator checks the roles and the indexes, and shows its cursor on the primary.
 	maintenanceInterval = 2 * time.Second
+	consumerNamePrefix  = "standby-"
 )
 
 // replicator applies a primary's changes to a standby, while its process is the owner.
@@ -228,7 +229,9 @@ func (r *replicator) runMaintenance(ctx context.Context) error {
 	}
 }
 
-func formatConsumerName(standbyID uint64) string { return fmt.Sprintf("standby-%016x", standbyID) }
+func formatConsumerName(standbyID uint64) string {
+	return fmt.Sprintf("%s%016x", consumerNamePrefix, standbyID)
+}
 
 func (r *replicator) fetchPairedLayout(ctx context.Context) (*wire.Layout, error) {
 	layout, err := r.store.fetchLayout(ctx)

@@ -35,7 +35,7 @@ func applyPromotion(layout *wire.Layout, promotion *wire.Promotion, now time.Tim
 	case layout.RefusesWrites():
 		return errors.New(layout.DescribeRefusal())
 	}
-	source := cmp.Or(layout.Restore.GetSource(), &wire.RemoteCluster{Id: layout.AncestorClusterIds[0]})
+	source := cmp.Or(layout.Restore.GetSource(), &wire.RemoteCluster{Id: layout.AncestorClusterIds[0], AncestorIds: layout.AncestorClusterIds[1:]})
 	role := cmp.Or(layout.ClusterRole, new(wire.ClusterRole))
 	layout.MakePrimary(role, layout.ComputeNextTerm(source.Term, now), &wire.Succession{Former: source, IsRestored: true})
 	role.ChangeCount, role.RequestId = role.ChangeCount+1, 0
