@@ -69,6 +69,9 @@ func promoteStandby(ctx context.Context, target *Cluster, layout *wire.Layout, o
 	case stored.Phase != phaseFollowing && stored.Phase != phaseSealed && store.pairing.FirstCursor == "":
 		return nil, fmt.Errorf("the standby is not seeded yet, so it holds no state of its primary; %s seeds it", target.formatCommand("standby", "follow"))
 	case options.AcceptsLoss:
+		if err := checkCommitClockSupport(layout); err != nil {
+			options.Report("warning: " + err.Error())
+		}
 	case stored.Phase != phaseSealed:
 		confirmed, err = (&plannedSwitch{store: store, layout: layout, options: options}).run(ctx)
 	case stored.Promotion.IsLossless:
