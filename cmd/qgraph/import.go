@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 
@@ -79,17 +80,20 @@ func importObjects(ctx context.Context, connected *session.Session, input io.Rea
 	if skipsPlacement {
 		queueObject = loader.Add
 	}
-	badRowCount, deletionCount := 0, int64(0)
+	var badRowCount atomic.Int64
+	reportBadRow := func(err error) {
+		badRowCount.Add(1)
+		progress.Report(err.Error())
+	}
+	loader.HandleRefusal = func(lineNumber int, err error) { reportBadRow(fmt.Errorf("line %d: %w", lineNumber, err)) }
+	deletionCount := int64(0)
 	addObject := func(object bulk.Object) error {
 		if object.IsDeleted {
 			deletionCount++
 		}
 		return queueObject(object)
 	}
-	err = importer.Read(input, options, importer.Handler{HandleObject: addObject, HandleNotice: progress.Report, HandleBadRow: func(err error) {
-		badRowCount++
-		progress.Report(err.Error())
-	}})
+	err = importer.Read(input, options, importer.Handler{HandleObject: addObject, HandleNotice: progress.Report, HandleBadRow: reportBadRow})
 	err = cmp.Or(err, placer.Finish()) // the rows before a fatal one are written too
 	count := progress.finish()
 	summary := fmt.Sprintf("imported %d objects", count-deletionCount)
@@ -106,8 +110,8 @@ func importObjects(ctx context.Context, connected *session.Session, input io.Rea
 		return "", fmt.Errorf("%w; at least %d rows were imported, and the import can be run again", err, count)
 	case err != nil:
 		return "", err
-	case badRowCount > 0:
-		return "", fmt.Errorf("%s and skipped %d bad rows; correct them and run the import again", summary, badRowCount)
+	case badRowCount.Load() > 0:
+		return "", fmt.Errorf("%s and skipped %d bad rows; correct them and run the import again", summary, badRowCount.Load())
 	default:
 		return summary, nil
 	}

@@ -37,6 +37,8 @@ type Object struct {
 	Group string
 	// IsDeleted deletes the object, with its counters and its group. Only Key applies.
 	IsDeleted bool
+	// LineNumber is passed to Loader.HandleRefusal.
+	LineNumber int
 }
 
 func (o Object) encode() *wire.SnapshotObject {
@@ -58,6 +60,14 @@ const (
 	rowLinksOnly // another loader writes it
 )
 
+// rowHeader is what a row has beside its object.
+type rowHeader struct {
+	kind       rowKind
+	lineNumber int
+}
+
+func (o Object) getHeader() rowHeader { return rowHeader{o.getKind(), o.LineNumber} }
+
 func (o Object) getKind() rowKind {
 	switch {
 	case o.IsDeleted:
@@ -70,11 +80,12 @@ func (o Object) getKind() rowKind {
 
 // queuedObject has one buffer for an object, so that it keeps none of its input alive.
 type queuedObject struct {
-	encoded   []byte // a wire.SnapshotObject
-	rowNumber uint64 // ascends in the order of the input
-	sizeBytes int32  // with the overheads
-	shard     uint32 // whose leader gets a batch that starts with the object
-	kind      rowKind
+	encoded    []byte // a wire.SnapshotObject
+	rowNumber  uint64 // ascends in the order of the input
+	lineNumber int
+	sizeBytes  int32  // with the overheads
+	shard      uint32 // whose leader gets a batch that starts with the object
+	kind       rowKind
 	// update, unless it is nil, replaces encoded. Its object is expected on shard, and gets exactly its placement.
 	update *Update
 }
@@ -132,6 +143,9 @@ func (o queuedObject) write(tx *txn.Tx, groupChanges map[string]*wire.GroupChang
 type Loader struct {
 	// CheckBatch may be set before the first object is added. It runs first in the transaction of each batch.
 	CheckBatch func(*txn.Tx) error
+	// HandleRefusal may be set then too. It is called concurrently for each object that a schema or an index refuses by
+	// itself, which is then skipped. Otherwise such an object fails the Loader.
+	HandleRefusal func(lineNumber int, err error)
 
 	ctx            context.Context
 	fail           context.CancelCauseFunc
@@ -240,11 +254,15 @@ func (l *Loader) writeBatch(objects []queuedObject) (unwritten []queuedObject, _
 		})
 	})
 	// Index entries and moved objects count towards a transaction's limits, and only the servers know their sizes.
-	if middle := len(objects) / 2; errors.Is(err, txn.ErrTooLarge) && middle > 0 {
+	isRefused := errors.Is(err, txn.ErrTooLarge) || l.HandleRefusal != nil && errors.Is(err, txn.ErrInvalid)
+	if middle := len(objects) / 2; isRefused && middle > 0 {
 		if unwritten, err := l.writeBatch(objects[:middle]); err != nil {
 			return objects[middle-len(unwritten):], err
 		}
 		return l.writeBatch(objects[middle:])
+	} else if isRefused && l.HandleRefusal != nil {
+		l.HandleRefusal(objects[0].lineNumber, err)
+		return nil, nil
 	}
 	if err != nil {
 		return objects, fmt.Errorf("write a batch of %d objects: %w", len(objects), err)
@@ -254,7 +272,7 @@ func (l *Loader) writeBatch(objects []queuedObject) (unwritten []queuedObject, _
 }
 
 // Add queues a copy of object. It returns the error of any earlier batch.
-func (l *Loader) Add(object Object) error { return l.queueObject(object.encode(), object.getKind()) }
+func (l *Loader) Add(object Object) error { return l.queueObject(object.encode(), object.getHeader()) }
 
 // AddBackedUp is Add for the objects of a backup.
 func (l *Loader) AddBackedUp(objects []*wire.SnapshotObject) error {
@@ -292,8 +310,9 @@ func (l *Loader) describeRow(object *wire.SnapshotObject, kind rowKind) queuedOb
 	return row
 }
 
-func (l *Loader) queueObject(object *wire.SnapshotObject, kind rowKind) error {
-	row := l.encodeRow(object, kind)
+func (l *Loader) queueObject(object *wire.SnapshotObject, header rowHeader) error {
+	row := l.encodeRow(object, header.kind)
+	row.lineNumber = header.lineNumber
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.queueRowLocked(object, row)

@@ -38,11 +38,13 @@ func NewPlacingLoader(loader *Loader) *PlacingLoader {
 }
 
 // Add is Loader.Add.
-func (p *PlacingLoader) Add(object Object) error { return p.addRow(object.getKind(), object.encode()) }
+func (p *PlacingLoader) Add(object Object) error {
+	return p.addRow(object.getHeader(), object.encode())
+}
 
 // AddLinks takes an object that another loader writes. Loaders that know the same links choose the same groups.
 func (p *PlacingLoader) AddLinks(key string, refs []txn.Ref) error {
-	return p.addRow(rowLinksOnly, Object{Key: key, Refs: refs}.encode())
+	return p.addRow(rowHeader{kind: rowLinksOnly}, Object{Key: key, Refs: refs}.encode())
 }
 
 // allLinks iterates over the labels and keys of the references that may decide the group of object.
@@ -59,7 +61,7 @@ func allLinks(object *wire.SnapshotObject) iter.Seq2[string, string] {
 	}
 }
 
-func (p *PlacingLoader) addRow(kind rowKind, object *wire.SnapshotObject) (err error) {
+func (p *PlacingLoader) addRow(header rowHeader, object *wire.SnapshotObject) (err error) {
 	hasLink := false
 	for label := range allLinks(object) {
 		if p.loader.clusterVersion < wire.Version3 {
@@ -71,16 +73,16 @@ func (p *PlacingLoader) addRow(kind rowKind, object *wire.SnapshotObject) (err e
 	switch {
 	case hasLink:
 		p.graph.countReferrer()
-	case kind == rowLinksOnly:
+	case header.kind == rowLinksOnly:
 		return nil
 	case p.rows == nil:
-		return p.loader.queueObject(object, kind)
+		return p.loader.queueObject(object, header)
 	}
 	if p.rows == nil {
 		p.rows, err = newSpool()
 	}
 	if err == nil {
-		err = p.rows.appendRow(kind, object)
+		err = p.rows.appendRow(header, object)
 	}
 	return cmp.Or(describeTemporaryFileError(err), context.Cause(p.loader.ctx))
 }
@@ -117,15 +119,15 @@ func (p *PlacingLoader) Close() {
 }
 
 // visitRows is spool.visitRows until the loader fails.
-func (p *PlacingLoader) visitRows(visit func(rowKind, *wire.SnapshotObject)) error {
-	return p.rows.visitRows(func(kind rowKind, object *wire.SnapshotObject) error {
-		visit(kind, object)
+func (p *PlacingLoader) visitRows(visit func(rowHeader, *wire.SnapshotObject)) error {
+	return p.rows.visitRows(func(header rowHeader, object *wire.SnapshotObject) error {
+		visit(header, object)
 		return context.Cause(p.loader.ctx)
 	})
 }
 
 func (p *PlacingLoader) findComponents() error {
-	err := p.visitRows(func(_ rowKind, object *wire.SnapshotObject) {
+	err := p.visitRows(func(_ rowHeader, object *wire.SnapshotObject) {
 		for label, key := range allLinks(object) {
 			p.graph.addLink(object.Key, label, key)
 		}
@@ -159,7 +161,7 @@ func (p *PlacingLoader) chooseGroups() error {
 		}
 	}
 	hasDeclaredGroups := false
-	err := p.visitRows(func(_ rowKind, object *wire.SnapshotObject) {
+	err := p.visitRows(func(_ rowHeader, object *wire.SnapshotObject) {
 		hasDeclaredGroups = hasDeclaredGroups || object.Placement != nil
 		visitKey(object.Key)
 		for _, key := range allLinks(object) {
@@ -170,7 +172,7 @@ func (p *PlacingLoader) chooseGroups() error {
 	if err = cmp.Or(err, lookups.Wait()); err != nil || !hasDeclaredGroups {
 		return err
 	}
-	return p.visitRows(func(_ rowKind, object *wire.SnapshotObject) {
+	return p.visitRows(func(_ rowHeader, object *wire.SnapshotObject) {
 		if member, _ := p.graph.findMember(object.Key); member != nil && object.Placement != nil {
 			member.group = object.Placement.Group
 		}
@@ -197,16 +199,16 @@ func (p *PlacingLoader) readGroups(keys []string, anchors []*node) error {
 }
 
 func (p *PlacingLoader) writeRows() error {
-	err := p.visitRows(func(kind rowKind, object *wire.SnapshotObject) {
+	err := p.visitRows(func(header rowHeader, object *wire.SnapshotObject) {
 		member, anchor := p.graph.findMember(object.Key)
 		if member != nil {
 			member.isPlaced = true
 		}
-		if member != nil && object.Placement == nil && kind != rowDelete && keyspace.IsMovable(object.Key) {
+		if member != nil && object.Placement == nil && header.kind != rowDelete && keyspace.IsMovable(object.Key) {
 			object.Placement = &wire.Placement{Group: anchor.group}
 		}
-		if kind != rowLinksOnly {
-			_ = p.loader.queueObject(object, kind) // visitRows returns its error
+		if header.kind != rowLinksOnly {
+			_ = p.loader.queueObject(object, header) // visitRows returns its error
 		}
 	})
 	return cmp.Or(err, p.loader.Flush())
@@ -219,12 +221,12 @@ func (p *PlacingLoader) placeReferents() error {
 	}
 	mover := p.loader.newSibling()
 	defer mover.Close()
-	err := p.visitRows(func(_ rowKind, object *wire.SnapshotObject) {
+	err := p.visitRows(func(_ rowHeader, object *wire.SnapshotObject) {
 		for _, key := range allLinks(object) {
 			if member, anchor := p.graph.findMember(key); member != nil && !member.isPlaced && keyspace.IsMovable(key) {
 				member.isPlaced = true
 				// Flush returns its error.
-				_ = mover.queueObject(&wire.SnapshotObject{Key: key, Placement: &wire.Placement{Group: anchor.group}}, rowGroupOnly)
+				_ = mover.queueObject(&wire.SnapshotObject{Key: key, Placement: &wire.Placement{Group: anchor.group}}, rowHeader{kind: rowGroupOnly})
 			}
 		}
 	})

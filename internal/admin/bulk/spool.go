@@ -40,16 +40,17 @@ func newSpool() (*spool, error) {
 	return &spool{file, bufio.NewWriterSize(file, spoolBufferBytes)}, nil
 }
 
-func (s *spool) appendRow(kind rowKind, object *wire.SnapshotObject) error {
+func (s *spool) appendRow(row rowHeader, object *wire.SnapshotObject) error {
 	encoded := wire.Encode(object)
-	header := binary.AppendUvarint(append(s.writer.AvailableBuffer(), byte(kind)), uint64(len(encoded)))
+	header := binary.AppendUvarint(append(s.writer.AvailableBuffer(), byte(row.kind)), uint64(row.lineNumber))
+	header = binary.AppendUvarint(header, uint64(len(encoded)))
 	_, _ = s.writer.Write(header) // the next call repeats its error
 	_, err := s.writer.Write(encoded)
 	return err
 }
 
 // visitRows calls visit for each row, in order. The memory of object is reused after each call.
-func (s *spool) visitRows(visit func(kind rowKind, object *wire.SnapshotObject) error) error {
+func (s *spool) visitRows(visit func(header rowHeader, object *wire.SnapshotObject) error) error {
 	if err := s.writer.Flush(); err != nil {
 		return err
 	}
@@ -61,13 +62,14 @@ func (s *spool) visitRows(visit func(kind rowKind, object *wire.SnapshotObject) 
 		if errors.Is(err, io.EOF) {
 			return nil
 		}
+		lineNumber, lineErr := binary.ReadUvarint(reader)
 		length, lengthErr := binary.ReadUvarint(reader)
 		encoded, object = slices.Grow(encoded[:0], int(length))[:length], wire.SnapshotObject{}
 		_, readErr := io.ReadFull(reader, encoded)
-		if err := errors.Join(err, lengthErr, readErr, object.UnmarshalVTUnsafe(encoded)); err != nil {
+		if err := errors.Join(err, lineErr, lengthErr, readErr, object.UnmarshalVTUnsafe(encoded)); err != nil {
 			return fmt.Errorf("read the temporary file: %w", err)
 		}
-		if err := visit(rowKind(kind), &object); err != nil {
+		if err := visit(rowHeader{rowKind(kind), int(lineNumber)}, &object); err != nil {
 			return err
 		}
 	}

@@ -160,6 +160,7 @@ func (r *reader) emitRow(parsed *row, err error) error {
 		r.reportBadRow(parsed, err)
 		return nil
 	}
+	parsed.LineNumber = parsed.firstLine
 	return r.applyDuplicatePolicy(parsed)
 }
 
