@@ -78,7 +78,15 @@ class Client:
         Of all calls with one idempotency_key, at most one commits, and the others return its result.
         """
         request = {"name": name, "key": key, "annotation": annotation, **encode_content("argument", argument)}
-        response = self._commit_once("call", request, self._get_deadline(), idempotency_key)
+        deadline = self._get_deadline()
+        try:
+            response = self._commit_once("call", request, deadline, idempotency_key)
+        except QGraphError as error:
+            is_denial = error.code == "permission_denied" and not error.failure.get("functionCode")
+            if idempotency_key is not None or not is_denial or "with an idempotency key" not in error.message:
+                raise
+            # Only a caller whose function cannot write is denied a key, so its call is safe to repeat.
+            response = self._transport.send_until_answered("call", request, deadline)
         return CallResult(decode_content("result", response), idempotency_key is not None and response["duplicate"])
 
     def resolve(self, idempotency_key: str) -> bytes | None:

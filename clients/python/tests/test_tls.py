@@ -83,6 +83,15 @@ class RangeRightTest(unittest.TestCase):
             self.assertEqual((caught.exception.code, len(runs)), ("permission_denied", 1))
         self.assertFalse(self.admin.view(lambda tx: tx.get_many(["note/denied"])[0].exists))
 
+    def test_reader_calls_without_an_idempotency_key(self):
+        directory = os.path.dirname(os.environ["QGRAPH_TLS_CA"])
+        command = [os.environ["QGRAPH"], "certs", "token", "report", "--read", "shipment/", "--dir", directory]
+        with connect(subprocess.check_output(command, text=True).strip()) as client:
+            with self.assertRaises(qgraph.QGraphError) as raised:
+                client.call("absent", "shipment/1")
+            self.assertEqual(raised.exception.failure.get("functionCode"), "unknown_function")
+            self.assertRaisesRegex(qgraph.QGraphError, "permission_denied", client.call, "absent", "shipment/1", idempotency_key="own")
+
     def test_malformed_token_is_a_definite_failure(self):
         with connect(os.environ["ADMIN_TOKEN"] + "\n") as client, self.assertRaisesRegex(ValueError, "line break"):
             client.update(lambda tx: tx.delete("note/1"))

@@ -28,7 +28,7 @@ func (p *Principal) checkCall(call *wire.CallRequest) *wire.Failure {
 	case len(p.Write) > 0 || p.hasCallRight(call.Name):
 	case len(p.Read) == 0:
 		return p.deny("call function %q: that needs a call right for it, or rights to keys", call.Name)
-	case call.IdempotencyKey != nil: // the key's record stores the result
+	case call.IdempotencyKey != nil: // the key's record stores the result; the Python client recognizes this message
 		return p.deny("call function %q with an idempotency key: that needs a call right for it, or a write right", call.Name)
 	}
 	return nil
