@@ -19,7 +19,9 @@ and an expiry with `hold = null` deleted objects whose `hold` was an array. Sepa
 - Unless its text is ambiguous, it gets a replacement. Queries wait for that as for a failover. If the replacement fails, or the text is ambiguous, they get `ErrInvalid`.
 - The replacement's expiry starts paused, because it covers objects that the old one never deleted.
 - A `:nocase` index is not suspended. It refuses only values and bounds with Cherokee letters, and its live queries continue on the replacement. A range between other scripts can still order such an object wrongly until then.
-- Only indexes with `:nocase` get encoding 2, so a standby of version 3 can hold all others.
+- Only indexes with `:nocase` get encoding 2, and a standby of version 3 holds those with encoding 1 until its own upgrade.
+  My first version refused them there. A model-run test showed that this stopped the follower, and the promotion too, when the primary was upgraded first. A follower of 65449ab still stops until it is replaced.
+- These replacements may exceed the limit of 64 indexes. The same test showed that a full registry stayed suspended otherwise.
 
 Live queries used to look their index up by name, and found the dropping one. They now use its ID.
 

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -41,12 +40,12 @@ func TestOnlyItsCallerAndAnAdministratorResolveTheResultOfACall(t *testing.T) {
 	if len(result) == 0 {
 		t.Fatal("the call has no result")
 	}
-	for name, expected := range map[string]string{"alice": fmt.Sprint(result), "operator": fmt.Sprint(result), "bob": "[]"} {
+	for name, expected := range map[string]string{"alice": string(result), "operator": string(result), "bob": ""} {
 		response := sendAs(name, auth.Rights{Call: callRight.Call, Admin: name == "operator"}, func(*wire.Welcome) *wire.Request {
 			resolve := &wire.ResolveRequest{AttemptTime: call.AttemptTime, AttemptNonce: call.AttemptNonce, Participants: []uint32{call.Shard}}
 			return &wire.Request{Id: 1, Operation: &wire.Request_Resolve{Resolve: resolve}}
 		})
-		if fmt.Sprint(response.GetCall().GetValue()) != expected || (response.Failure != nil) != (name == "bob") {
+		if string(response.GetCall().GetValue()) != expected || (response.Failure != nil) != (name == "bob") {
 			t.Errorf("%s has got %v, expected the result %s", name, response, expected)
 		}
 	}

@@ -56,9 +56,15 @@ func (s controlStore) editRegistry(ctx context.Context, edit func(tx *txn.Tx, ow
 
 // dropOtherIndexes returns once the standby maintains no index but those of kept.
 func (s controlStore) dropOtherIndexes(ctx context.Context, kept []*wire.CatalogIndex) error {
-	err := s.editRegistry(ctx, func(_ *txn.Tx, own index.Registry) error {
+	layout, err := s.fetchLayout(ctx)
+	if err != nil {
+		return err
+	}
+	err = s.editRegistry(ctx, func(_ *txn.Tx, own index.Registry) error {
 		for _, record := range own.Records {
-			isKept := slices.ContainsFunc(kept, func(listed *wire.CatalogIndex) bool { return isSameIndex(listed.Definition, record.Definition) })
+			isKept := slices.ContainsFunc(kept, func(listed *wire.CatalogIndex) bool {
+				return isSameIndex(index.AdaptDefinition(listed.Definition, layout), record.Definition)
+			})
 			record.IsDropped = record.IsDropped || !isKept
 		}
 		return nil

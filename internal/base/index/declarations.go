@@ -86,10 +86,25 @@ func (r Registry) ReplaceIndex(definition *wire.IndexDefinition, clusterVersion 
 	return r.addRecord(record, pending)
 }
 
-// CheckRestorable refuses a cluster whose servers may ignore the pause of an expiry, or lack the encoding of definition.
+// AdaptDefinition returns a copy of another cluster's definition for the cluster of layout. Below wire.Version4, that has
+// the former encoding of :nocase, which accepts the same objects, and is migrated later.
+func AdaptDefinition(definition *wire.IndexDefinition, layout *wire.Layout) *wire.IndexDefinition {
+	if definition = definition.CloneVT(); isPartitionedByValue(definition) {
+		definition.PartitionCount = uint32(len(layout.Shards))
+	}
+	if definition.EncodingVersion == foldedCherokeeEncoding && !layout.HasVersion(wire.Version4) {
+		definition.EncodingVersion = strictEncoding
+	}
+	return definition
+}
+
+// CheckRestorable refuses a cluster whose servers may ignore the pause of an expiry, or misread a condition of definition.
 func CheckRestorable(definition *wire.IndexDefinition, layout *wire.Layout) *wire.Failure {
-	requiredVersion := wire.Version3
-	if definition.EncodingVersion >= foldedCherokeeEncoding {
+	adapted, requiredVersion := AdaptDefinition(definition, layout), wire.Version3
+	if _, err := Compile(&wire.CatalogIndex{Definition: adapted}); err != nil {
+		return wire.NewFailure(wire.Code_CODE_INVALID, "%v", err)
+	}
+	if adapted.EncodingVersion < definition.EncodingVersion && findDefects(&wire.IndexRecord{Definition: adapted}).affectsDeletions {
 		requiredVersion = wire.Version4
 	}
 	if layout.HasVersion(requiredVersion) {
@@ -104,8 +119,8 @@ func (r Registry) RestoreIndex(definition *wire.IndexDefinition, layout *wire.La
 	if failure != nil {
 		return 0, failure
 	}
-	if id := r.FindEqualIndex(record.Definition); id != 0 {
-		return id, nil
+	if equal := r.FindRecord(r.FindEqualIndex(record.Definition)); equal != nil && equal.Definition.EncodingVersion >= record.Definition.EncodingVersion {
+		return equal.Id, nil
 	}
 	return r.addRecord(record, r.findDeclared(definition.Name))
 }
@@ -114,12 +129,7 @@ func newRestoredRecord(definition *wire.IndexDefinition, layout *wire.Layout) (*
 	if failure := CheckRestorable(definition, layout); failure != nil {
 		return nil, failure
 	}
-	if definition = definition.CloneVT(); isPartitionedByValue(definition) {
-		definition.PartitionCount = uint32(len(layout.Shards))
-	}
-	if _, err := Compile(&wire.CatalogIndex{Definition: definition}); err != nil {
-		return nil, wire.NewFailure(wire.Code_CODE_INVALID, "%v", err)
-	}
+	definition = AdaptDefinition(definition, layout)
 	record := &wire.IndexRecord{Definition: definition, ClusterVersion: wire.Version3, IsExpiryPaused: definition.ExpireAfterSeconds != nil}
 	record.IsSuspended = layout.HasVersion(wire.Version4) && findDefects(record).affectsQueries
 	return record, nil
@@ -159,7 +169,11 @@ func selectEncoding(definition *wire.IndexDefinition, clusterVersion wire.Cluste
 
 // addRecord drops superseded, unless it is nil. A paused expiry stays so.
 func (r Registry) addRecord(record, superseded *wire.IndexRecord) (id uint64, _ *wire.Failure) {
-	if len(r.Records) >= MaxIndexCount {
+	maxRecordCount := MaxIndexCount
+	if replaced := r.FindRecord(record.ReplacedId); replaced != nil && !findDefects(replaced).isEmpty() {
+		maxRecordCount *= 3 // every index may have a defect, a failed replacement, and another one
+	}
+	if len(r.Records) >= maxRecordCount {
 		return 0, wire.NewFailure(wire.Code_CODE_TOO_LARGE,
 			"the cluster has %d indexes, which is the limit; a dropped one counts until its entries are deleted", MaxIndexCount)
 	}

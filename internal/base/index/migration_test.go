@@ -1,6 +1,7 @@
 package index
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -101,8 +102,33 @@ func TestNocaseIndexOfVersion3RefusesOnlyCherokeeUntilItIsReplaced(t *testing.T)
 	if lower, err := rebuilt.EncodeValues(`"\uab70"`); err != nil || lower != upper || !old.IsRebuiltAs(rebuilt) || registry.LastId != 3 {
 		t.Errorf("the cases are encoded as %q and %q with the error %v, in the registry %v", upper, lower, err, registry)
 	}
-	if _, failure := newRegistry().RestoreIndex(rebuilt.Definition, &wire.Layout{ClusterVersion: wire.Version3}); failure == nil {
-		t.Error("a cluster of version 3 has taken an encoding that its servers may lack")
+}
+
+func TestStandbyOfVersion3GetsTheFormerEncodingUntilItsUpgrade(t *testing.T) {
+	standby := newRegistry()
+	definition := &wire.IndexDefinition{Name: "name", Fields: []string{"name:nocase"}, PartitionCount: 2, EncodingVersion: foldedCherokeeEncoding}
+	for _, step := range []struct{ clusterVersion, id, encoding uint32 }{{3, 1, 1}, {3, 1, 1}, {4, 2, 2}, {4, 2, 2}} {
+		id, failure := standby.RestoreIndex(definition, &wire.Layout{ClusterVersion: step.clusterVersion})
+		if id != uint64(step.id) || standby.FindRecord(id).Definition.EncodingVersion != step.encoding {
+			t.Fatalf("got the failure %v and the registry %v, expected %+v", failure, standby, step)
+		}
+	}
+	definition.Conditions = []string{`name:nocase != "Ꭰ"`}
+	if CheckRestorable(definition, &wire.Layout{ClusterVersion: wire.Version3}) == nil {
+		t.Error("a cluster of version 3 takes a condition that its servers would misread")
+	}
+}
+
+func TestFullRegistryIsMigrated(t *testing.T) {
+	registry := newRegistry()
+	for number := range MaxIndexCount {
+		registry.CreateIndex(&wire.IndexDefinition{Name: fmt.Sprint(number), Fields: []string{"plate"}, IsUnique: true}, wire.Version2)
+	}
+	registry.finishWork(func() {})
+	registry.MigrateIndexes()
+	registry.finishWork(func() {})
+	if ids := registry.listReadableIDs(); len(ids) != MaxIndexCount || ids[0] <= MaxIndexCount {
+		t.Errorf("the readable indexes are %v, expected %d replacements", ids, MaxIndexCount)
 	}
 }
 

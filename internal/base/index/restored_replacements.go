@@ -21,7 +21,7 @@ func (r Registry) RestoreReplacement(definition *wire.IndexDefinition, layout *w
 	existing := r.findDeclared(definition.Name)
 	pending := r.findReplacement(existing)
 	for _, other := range []*wire.IndexRecord{existing, pending} {
-		if hasDefinition(other, record.Definition) && other.Definition.EncodingVersion >= definition.EncodingVersion {
+		if hasDefinition(other, record.Definition) && other.Definition.EncodingVersion >= record.Definition.EncodingVersion {
 			return other.Id, nil
 		}
 	}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
@@ -23,19 +22,14 @@ func expectSeedFailure(t *testing.T, seed, variantCount uint64, expectedMessage 
 	knownbug.ExpectFailure(t, err)
 }
 
-// Both seeds have over 20 shards, feed pages of 2 KiB and a feed cache of 8 KiB.
+// The seed has over 20 shards, feed pages of 2 KiB and a feed cache of 8 KiB.
 func TestFeedReadsWithSmallPagesEndWithinTheLivenessTimeout(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{1344, 46781} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			expectSeedFailure(t, seed, 200, "the end of the change feed takes more than 30s")
-		})
-	}
+	expectSeedFailure(t, 200922865074176, 200, "the end of the change feed takes more than 30s")
 }
 
 // A server still receives, but its messages are dropped. It must report its isolation within pathSettlingTime.
 func TestServerThatCannotSendReportsItsIsolationInTime(t *testing.T) {
 	t.Parallel()
-	expectSeedFailure(t, 61955, 2000, "no progress through server")
+	expectSeedFailure(t, 266094698823697, 2000, "no progress through server")
 }
