@@ -16,9 +16,10 @@ func TestImportSkipsOnlyTheRowsThatServersRefuse(t *testing.T) {
 	var lines []byte
 	for line := 1; line <= rowCount; line++ {
 		members := `"weightKg":1,"due":"2030-01-08"`
-		if line == heavyLine {
+		switch line {
+		case heavyLine:
 			members = `"weightKg":"heavy"`
-		} else if line == undatedLine {
+		case undatedLine:
 			members = `"weightKg":1,"due":"08/01/2030"`
 		}
 		if line > rowCount/2 { // these rows wait in a temporary file
