@@ -14,10 +14,14 @@ The children inherited the idle socket, and an HTTP/1.1 response is tied to its 
 
 ## Fix
 
-Each of the four records the ID of its process. A child closes inherited connections and opens its own, and starts a watch again. A transaction or a batch raises `RuntimeError` there, and the child touches neither the lease nor the `Event`. The transport has no lock.
+Each of the four records the ID of its process. A child closes inherited connections and opens its own, and starts a watch again. A transaction or a batch raises `RuntimeError` there, and the child touches neither the lease nor the `Event`.
 
-`os.register_at_fork` was not chosen: it misses a server that forks in C, and a socket that `multiprocessing` has pickled. The cost is one `getpid` per call.
+`os.register_at_fork` was not chosen for this: it misses a server that forks in C, and a socket that `multiprocessing` has pickled. The cost is one `getpid` per call.
+
+I assumed that a transport without locks was then safe beside threads. A stress run disproved it: while other threads kept opening TLS connections, 4 of 4,091 children hung in `getaddrinfo` or the handshake, presumably on a
+lock that the fork had copied. So a fork now waits for the connections that are being opened, which takes up to their timeouts if a server hangs. None of 8,547 children hung after that. The application's own use of
+OpenSSL is not covered.
 
 ## Test
 
-The four `test_forked_process_*` in `clients/python/tests/test_client.py`. `TestConditionalTransactionsAreSerializable` runs every eighth Python program in a forked worker.
+`test_fork_waits_for_a_connection_that_another_thread_opens`, and the four `test_forked_process_*` in `clients/python/tests/test_client.py`. `TestConditionalTransactionsAreSerializable` runs every eighth Python program in a forked worker.

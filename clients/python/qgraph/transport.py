@@ -16,6 +16,7 @@ from urllib.parse import SplitResult, urlsplit
 
 from .callbacks import is_from_signal_handler
 from .errors import ConnectError, NoResponseError, QGraphError, UnknownOutcomeError, parse_error
+from .forks import delay_forks
 from .objects import Message, encode_json
 
 _CONNECT_TIMEOUT_SECONDS = 2.0
@@ -50,10 +51,7 @@ class Delivery:
 
 
 class Transport:
-    """Sends requests to one server until that fails, and then to the next.
-
-    It is safe for concurrent use, and in a forked process. It has no lock, which a fork could copy in its locked state.
-    """
+    """Sends requests to one server until that fails, and then to the next. It is safe for concurrent use, and in a forked process."""
 
     def __init__(self, urls: Sequence[str], token: str | Callable[[], str] | None, ssl_context: ssl.SSLContext | None) -> None:
         self._urls = [_parse_url(url, has_credentials=token is not None or ssl_context is not None) for url in urls]
@@ -154,7 +152,12 @@ class Transport:
             if connection.sock and not _is_readable(connection.sock):  # an idle socket is readable once the server has closed it
                 return connection
             connection.close()
+        with delay_forks():
+            return self._open_connection(index, timeout_seconds)
+
+    def _open_connection(self, index: int, timeout_seconds: float) -> http.client.HTTPConnection:
         url, timeout_seconds = self._urls[index], min(timeout_seconds, _CONNECT_TIMEOUT_SECONDS)
+        connection: http.client.HTTPConnection
         if url.scheme == "https":
             connection = http.client.HTTPSConnection(url.netloc, timeout=timeout_seconds, context=self._ssl_context)
         else:

@@ -12,6 +12,7 @@ import re
 import signal
 import socket
 import threading
+import time
 import unittest
 import warnings
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -285,6 +286,21 @@ class ClientTest(unittest.TestCase):
             self.assertIsInstance(child_address, tuple)
             self.assertNotEqual(child_address, parent_address)
             self.assertEqual(client.update(self.increment_value), 3)
+
+    def test_fork_waits_for_a_connection_that_another_thread_opens(self):
+        has_started, has_ended, connect = threading.Event(), threading.Event(), http.client.HTTPConnection.connect
+
+        def connect_slowly(connection):
+            has_started.set()
+            time.sleep(0.2)
+            connect(connection)
+            has_ended.set()
+
+        with mock.patch.object(http.client.HTTPConnection, "connect", connect_slowly), ThreadPoolExecutor(1) as pool:
+            write = pool.submit(self.put_json, self.key, 1)
+            has_started.wait()
+            self.assertTrue(run_in_child(has_ended.is_set))
+            write.result()
 
     def test_forked_process_cannot_use_a_transaction_of_its_parent(self):
         for use in lambda tx: tx.get_many([self.key]), lambda tx: tx.put(self.key, ""):
