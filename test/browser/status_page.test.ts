@@ -52,7 +52,7 @@ test("the status page explains contention, an outage and the loss of its own ser
   const text = await page.innerText("body");
   assert.doesNotMatch(text, /recovering/);
   assert.equal(text.match(/cluster forget/g)?.length, 1);
-  assert.match(text, /cluster forget ID\. That is final/);
+  assert.match(text, /cluster forget ID --address CLUSTER_ADDRESS\. That is final/);
   await saveScreenshot(page, "outage");
   await page.setViewportSize({ width: 390, height: 800 });
   assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= 390), "the page is wider than a phone");

@@ -18,7 +18,7 @@ async function startServer(context: TestContext, openSession: (send: (batch: Bat
   await once(server, "listening");
   server.on("connection", async (socket) => {
     await once(socket, "message");
-    socket.send(toBinary(wire.WelcomeSchema, create(wire.WelcomeSchema, { clusterId: 1n, shardCount: 1, hasAdvisoryLocks: true, ...welcome })));
+    socket.send(toBinary(wire.WelcomeSchema, create(wire.WelcomeSchema, { clusterId: 1n, shardCount: 1, clusterVersion: 4, hasAdvisoryLocks: true, ...welcome })));
     const send = (batch: Batch) => socket.send(toBinary(wire.ResponseBatchSchema, create(wire.ResponseBatchSchema, batch)));
     const answer = openSession(send, socket);
     socket.on("message", (data: Buffer) => {
@@ -426,4 +426,17 @@ test("the wait for an index does not take that with the same ID in another clust
   };
   const client = await connect(context, (await startServer(context, () => answerIndexes)).address);
   await assert.rejects(client.createIndex({ name: "rank", fields: ["rank"] }), { code: "unavailable" });
+});
+
+test("createIndex sends no new definition below cluster version 3", async (context) => {
+  const createdNames: string[] = [];
+  const indexes = create(wire.IndexResponseSchema, { id: 1n, indexes: [{ id: 1n, definition: { name: "old" }, state: wire.IndexState.READY }] });
+  const answer: Answer = (operation) => {
+    if (operation.case === "indexes" && operation.value.create) createdNames.push(operation.value.create.name);
+    return { indexes };
+  };
+  const client = await connect(context, (await startServer(context, () => answer, { clusterVersion: 2 })).address);
+  await client.createIndex({ name: "old", fields: ["field"] });
+  await assert.rejects(client.createIndex({ name: "new", fields: ["tags[]"] }), /finish the upgrade/);
+  assert.deepEqual(createdNames, ["old"]);
 });
