@@ -16,7 +16,7 @@ and an expiry with `hold = null` deleted objects whose `hold` was an array. Sepa
 
 - A defective condition stops the expiry as soon as an upgraded server sweeps.
 - At version 4 an index that may answer wrongly is suspended. It is `DROPPING` in the catalog, for which every leader already refuses scans, while writers maintain and enforce it. A restored one is never readable.
-- Unless its text is ambiguous, it gets a replacement. Queries wait for that as for a failover. If the replacement fails, or the text is ambiguous, they get `ErrInvalid`.
+- Unless its text is ambiguous, it gets a replacement. Queries wait for that for 2 s, which hides a small rebuild, and then get `ErrInvalid`. At first they waited until their deadline, and 2,755 of 4,000 got a bare timeout in a model-run test.
 - The replacement's expiry starts paused, because it covers objects that the old one never deleted.
 - A `:nocase` index is not suspended. It refuses only values and bounds with Cherokee letters, and its live queries continue on the replacement. A range between other scripts can still order such an object wrongly until then.
 - Only indexes with `:nocase` get encoding 2, and a standby of version 3 holds those with encoding 1 until its own upgrade.
@@ -25,6 +25,6 @@ and an expiry with `hold = null` deleted objects whose `hold` was an array. Sepa
 
 Live queries used to look their index up by name, and found the dropping one. They now use its ID.
 
-**Cost.** Encoding 2, and one build of each such index after the upgrade, during which its entries exist twice. Queries of a suspended index fail if that build takes more than a few seconds. Replacing it under 65449ab avoids that.
+**Cost.** Encoding 2, and one build of each such index after the upgrade, during which its entries exist twice. Queries of a suspended index fail if that build takes more than 2 s. Replacing it under 65449ab avoids that.
 
 **Tests.** `migration_test.go` and `TestCasesOfEveryCharacterFoldAlike` in `internal/base/index`; `TestRollingUpgradeMigratesIndexes` with the binaries of both releases.

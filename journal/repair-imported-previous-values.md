@@ -19,3 +19,6 @@ delete an object, and an import that applied adds could no longer be repeated.
 
 **Tests.** `TestRunbookRepairsDamagedObjects` now runs with previous values, a schema, a unique index, references, and binary, empty,
 deleted and absent objects. `TestPrintedChangesAndVersionsDoNotBecomeValues`.
+
+**A second fault in the script,** found by a model-run test of this fix. It appended every retained write before T to the export, not only those after the export's cursor. If the feed had once excluded a key,
+an old write overrode the export's right value, or deleted the object. The script now selects by that cursor, and the test has such a key.

@@ -206,6 +206,10 @@ func TestRunbookRepairsDamagedObjects(t *testing.T) {
 	expectSuccess(t, "changes", "enable", "--previous-values=shipment/", address)
 	requireNoError(t, client.SetSchema(newStepContext(t), "shipment/json/", `{"type": "object", "required": ["name"]}`, qgraph.SchemaOptions{}))
 	expectSuccess(t, "index", "create", "names", "--prefix=shipment/json/", "--field=name", "--unique", address)
+	putObject(t, client, "shipment/excluded", "outdated") // the feed lacks its next write
+	expectSuccess(t, "changes", "enable", "--exclude-prefix=shipment/excluded", address)
+	putObject(t, client, "shipment/excluded", "current")
+	expectSuccess(t, "changes", "enable", "--previous-values=shipment/", address)
 	putObject(t, client, key, `{"name":"first"}`)
 	startBackground(t, exec.Command(clustertest.BuildBinary(t), "backup", "--continuous", location, address))
 	waitForArchive("first")
@@ -223,7 +227,7 @@ func TestRunbookRepairsDamagedObjects(t *testing.T) {
 	expected := getSortedExport(t, address)
 	damageTime := time.Now().UTC().Format("2006-01-02T15:04:05.000000Z")
 	expectSuccess(t, "delete", deletedKey, address)
-	for _, damagedKey := range []string{binaryKey, "shipment/empty", "shipment/absent"} {
+	for _, damagedKey := range []string{binaryKey, "shipment/empty", "shipment/absent", "shipment/excluded"} {
 		putObject(t, client, damagedKey, "wrong")
 	}
 	putObject(t, client, key, `{"name":"damaged"}`)

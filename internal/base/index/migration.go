@@ -4,6 +4,7 @@ package index
 // gets a replacement with the same texts. One whose answers may be wrong is suspended until then.
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -44,7 +45,10 @@ func findDefects(record *wire.IndexRecord) (d defects) {
 	}
 	hasCondition := func(isMatch func(condition) bool) bool { return slices.ContainsFunc(x.conditions, isMatch) }
 	if record.Definition.EncodingVersion < strictEncoding {
-		d.ambiguity = x.checkGrammar()
+		current := record.Definition.CloneVT()
+		current.EncodingVersion, current.PartitionBy = strictEncoding, ""
+		_, compileErr := Compile(&wire.CatalogIndex{Definition: current})
+		d.ambiguity = cmp.Or(x.checkGrammar(), compileErr)
 		d.affectsQueries, d.affectsDeletions = d.ambiguity != nil, x.checkConditions() != nil
 		addCause("it takes times other than RFC 3339 as null", slices.ContainsFunc(x.fields, func(f field) bool { return f.kind == timeField }),
 			hasCondition(func(c condition) bool { return c.field.kind == timeField }))
@@ -80,7 +84,7 @@ func describeDefect(record *wire.IndexRecord) string {
 	if record.IsSuspended {
 		description += "; it answers no query"
 	}
-	remedy := cmdline.FormatInline("index create", record.Definition.Name, "--replace")
+	remedy := cmdline.FormatInline("index create", record.Definition.Name, "--replace") + " and the flags of its definition"
 	if d.ambiguity != nil {
 		return fmt.Sprintf("%s; correct it with %s: %v", description, remedy, d.ambiguity)
 	}

@@ -55,7 +55,7 @@ func TestMigrationSuspendsAndReplacesAnIndexThatMayAnswerWrongly(t *testing.T) {
 func TestSuspendedIndexStaysEnforcedUntilAnOperatorReplacesIt(t *testing.T) {
 	unique := &wire.IndexDefinition{Name: "old", Fields: []string{"plate"}, IsUnique: true}
 	failed, ambiguous := newVersion2Registry(unique.CloneVT()), newVersion2Registry(newDefinition("status != 'open'"))
-	for _, registry := range []Registry{failed, ambiguous} {
+	for _, registry := range []Registry{failed, ambiguous, newVersion2Registry(newDefinition(`status = "\ud800"`))} {
 		registry.MigrateIndexes()
 		if replacement := registry.FindRecord(2); replacement != nil {
 			registry.PublishCatalog(1)

@@ -1,9 +1,11 @@
 package frontend
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/index"
+	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/nodestate"
@@ -19,12 +21,14 @@ type catalogCache struct {
 
 	current     *index.Catalog
 	refreshedAt time.Duration
+	// suspendedSince is when a query first met a suspended index in current, or 0.
+	suspendedSince time.Duration
 }
 
 // adoptCatalog takes a shard's catalog, or nil.
 func (cc *catalogCache) adoptCatalog(catalog *wire.IndexCatalog) {
 	if catalog.GetVersion() > cc.current.GetVersion() {
-		cc.current = index.MustCompileCatalog(catalog)
+		cc.current, cc.suspendedSince = index.MustCompileCatalog(catalog), 0
 	}
 }
 
@@ -120,6 +124,11 @@ func (cc *catalogCache) compileWithCatalog(s *session, source *wire.Query) (*que
 	plan, failure := query.Compile(source, cc.current, cc.process.Layout, s.canRead)
 	if s.ranges != nil && failure.GetCode() == wire.Code_CODE_PERMISSION_DENIED {
 		return cc.compileRangeQuery(s, source, failure)
+	}
+	if failure.GetCode() == wire.Code_CODE_RETRY { // clients repeat that until their deadline, and a rebuild can take hours
+		if cc.suspendedSince = cmp.Or(cc.suspendedSince, cc.process.Now); cc.process.Now-cc.suspendedSince > timeouts.Outage {
+			failure.Code = wire.Code_CODE_INVALID
+		}
 	}
 	return plan, failure
 }
