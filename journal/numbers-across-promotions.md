@@ -61,6 +61,10 @@ A wrong guess: that released commands would only fail to parse the new cursors. 
 A released `cluster promote` would have taken its standby for complete, and a released archive would have put a full backup before changes that it contains.
 So a cluster that has jumped refuses their snapshots.
 
+A second one: that a note was enough for released readers of an archive. A model-run test of this fix showed that `restore --as-of latest` of 65449ab ignores names
+that start with `w`, and so restored the state before the jump (10 of 20 objects) with the exit status 0. The writer now first stores a file that such a reader refuses
+(`TestArchiveContinuesAcrossAJumpOfTheCommitClock`).
+
 The tests in `test/standby` failed on the commit before the fix, except that of the lag, which guards the fix itself. A patched simulator passed 600 seeds,
 half of which started with a jump, with 186 further jumps at changes of the layout. That patch is not kept.
 
@@ -76,6 +80,6 @@ half of which started with a jump, with 186 further jumps at changes of the layo
 ## Cost
 
 - Formats: see [cursors](../docs/formats.md#change-log). Versions of a cluster that has jumped have 15 or 16 digits, below 2^53, and take 7 or 8 bytes as varints instead of 4 to 7.
-- `standby follow`, `backup`, `export` and `cluster promote` of 65449ab fail against such a cluster.
+- `standby follow`, `backup`, `export` and `cluster promote` of 65449ab fail against such a cluster, and its `restore` and `export` refuse that cluster's archive.
 - A vote reads the last jump: 4 to 5 ns, with 0, 1 or 64 jumps. A later cursor took 330 ns to format, and an earlier one 229 ns, in one run on a shared machine.
 - A request about indexes reads the registry once more in a promoted cluster, and a commit there has up to 9 more bytes if there is an index or a schema. Neither was timed.

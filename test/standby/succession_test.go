@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -310,9 +312,21 @@ func TestArchiveContinuesAcrossAJumpOfTheCommitClock(t *testing.T) {
 	writer := s.startCommand("backup", "--continuous", archivePath)
 	addAndWait(1)
 	addAndWait(2)
+	// The reader of cluster version 3 ignores other names, and refuses these unless their suffix is v1 or v2.
+	refusedName := regexp.MustCompile(`^[0-9a-v]{55}_.*_v3$`)
+	expectRefusal := func(expected bool) {
+		t.Helper()
+		entries, err := os.ReadDir(filepath.Join(archivePath, "full"))
+		requireNoError(t, err)
+		if slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return refusedName.MatchString(entry.Name()) }) != expected {
+			t.Errorf("the archive has %v; a file that earlier releases refuse is expected: %t", entries, expected)
+		}
+	}
+	expectRefusal(false)
 	_, err := connectSession(t, s).CallAnyServer(newStepContext(t), &wire.AdminRequest{RaiseCommitClock: committime.ComputeFloor(0)})
 	requireNoError(t, err)
 	addAndWait(3)
+	expectRefusal(true)
 	writer.kill()
 	s.startCommand("backup", "--continuous", archivePath, "--full-interval=1s")
 	addAndWait(4)

@@ -15,6 +15,7 @@ import (
 	"io"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"filippo.io/age"
@@ -49,6 +50,8 @@ type Archive struct {
 	// Recipients, unless it is empty, encrypts the files that are written. Identities decrypts those that are read.
 	Recipients []age.Recipient
 	Identities []age.Identity
+
+	hasFormatGuard atomic.Bool
 }
 
 // cut is a cursor of the change feed. Unless its times are zero, it follows every commit that was acknowledged before
@@ -120,7 +123,7 @@ func (a *Archive) listFiles(ctx context.Context, directory, cursor string) (file
 	for _, name := range names {
 		if f, err := parseFile(directory, name); err == nil {
 			files = append(files, f)
-		} else if anyFormatPattern.MatchString(name) {
+		} else if anyFormatPattern.MatchString(name) && directory+"/"+name != formatGuardName {
 			return nil, err
 		}
 	}
@@ -144,6 +147,9 @@ func (a *Archive) encrypt(output io.Writer, write func(io.Writer) error) error {
 
 // putBuffered stores a file that fits in memory.
 func (a *Archive) putBuffered(ctx context.Context, f file, write func(io.Writer) error) error {
+	if err := a.putFormatGuard(ctx, f); err != nil {
+		return err
+	}
 	var content bytes.Buffer
 	if err := a.encrypt(&content, write); err != nil {
 		return err
@@ -161,6 +167,9 @@ func (a *Archive) putEmpty(ctx context.Context, f file) error {
 
 // putStreamed stores a full backup while write produces it, and then its checksum if it is encrypted.
 func (a *Archive) putStreamed(ctx context.Context, f file, write func(io.Writer) error) error {
+	if err := a.putFormatGuard(ctx, f); err != nil {
+		return err
+	}
 	reader, writer := io.Pipe()
 	written, digest := make(chan error, 1), crc32.New(checksumTable)
 	go func() {
