@@ -136,7 +136,7 @@ func (f *fencer) recordFencing(ctx context.Context, fencedID uint64, rivals []*w
 	defer cancel()
 	f.mutex.Lock()
 	for _, rival := range rivals {
-		f.rivals[rival.Id] = rival
+		f.rivals[rival.Id] = wire.SelectHigherFence(rival, f.rivals[rival.Id])
 	}
 	rivals = slices.Collect(maps.Values(f.rivals))
 	f.mutex.Unlock()
@@ -149,7 +149,7 @@ func (f *fencer) sendFence(ctx context.Context, address string) bool {
 	if err != nil || layout == nil {
 		return err == nil || errors.Is(err, transport.ErrWrongCluster)
 	}
-	return f.yieldToRival(ctx, layout) && f.recordFencing(ctx, 0, layout.ListRivals()) == nil
+	return f.yieldToRival(ctx, layout) && f.recordFencing(ctx, 0, append(layout.ListRivals(), layout.DescribeAsRemote())) == nil
 }
 
 // callRemoteCluster returns the layout in the response of the server at address, which must be in the cluster with clusterID.

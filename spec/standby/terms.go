@@ -159,7 +159,9 @@ func (m *termModel) confirmFence(s *termState, sender, receiver *site) {
 	}
 	if m.hasRivals && m.mutation != RivalsAreIgnored {
 		sender.unfenced |= receiver.listRivals() &^ (sender.fenced | 1<<sender.index)
-		sender.fenced |= 1 << receiver.index
+		if sender.fenced |= 1 << receiver.index; receiver.term >= sender.term {
+			sender.superseded |= 1 << receiver.index // Succession.later
+		}
 	}
 	sender.unfenced &^= 1 << receiver.index
 	s.hasServingRivals = sender.serves() && receiver.serves()

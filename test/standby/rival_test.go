@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/dalmoor-freight/qgraph"
 	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
 	"github.com/dalmoor-freight/qgraph/internal/client/status"
 	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
@@ -60,12 +59,11 @@ func TestPromotedStandbyOfADrillTakesNoClientOfTheSource(t *testing.T) {
 	drillStandby.expectSuccess("cluster", "promote", "--accept-loss")
 	drillStandby.waitUntilFencesAreConfirmed()
 	north.expectSuccess("put", "key", "second")
-	client, err := qgraph.Connect(newStepContext(t), qgraph.Config{Addresses: append(north.GetAddresses(), drillStandby.GetAddresses()...)})
-	if err == nil {
-		_ = client.Close()
-		t.Fatal("a client has accepted the addresses of both clusters")
+	layout, err := status.Caller{}.FetchLayout(newStepContext(t), drillStandby.GetAddresses()...)
+	requireNoError(t, err)
+	if replacedIDs := layout.NewWelcome(1).ReplacedClusterIds; len(replacedIDs) != 1 {
+		t.Errorf("the cluster takes the clients of the clusters %x, expected only those of the copy", replacedIDs)
 	}
-	expectText(t, err.Error(), "different clusters")
 }
 
 func TestLaterOfTwoPromotedStandbysFencesTheOther(t *testing.T) {
@@ -79,8 +77,13 @@ func TestLaterOfTwoPromotedStandbysFencesTheOther(t *testing.T) {
 	east.expectSuccess("cluster", "promote", "--accept-loss")
 	south.waitUntilFenced()
 	east.waitUntilFencesAreConfirmed()
-	waitUntil(t, func() error { return putObject(newStepContext(t), client, "key", "in the east") })
-	east.expectValue("key", "in the east")
+	waitUntil(t, func() error {
+		if err := putObject(newStepContext(t), client, "moved", ""); err != nil {
+			return err
+		}
+		_, err := east.runCommand("get", "moved")
+		return err
+	})
 }
 
 func TestPromotionOfAReturnedPrimaryWinsBeforeItsFenceArrives(t *testing.T) {

@@ -287,6 +287,7 @@ type Succession struct {
 	EarlierUnfenced []*RemoteCluster       `protobuf:"bytes,6,rep,name=earlier_unfenced,json=earlierUnfenced,proto3" json:"earlier_unfenced,omitempty"` // the other clusters that this one still has to fence
 	FencedIds       []uint64               `protobuf:"fixed64,7,rep,packed,name=fenced_ids,json=fencedIds,proto3" json:"fenced_ids,omitempty"`          // the clusters that have left earlier_unfenced
 	IsRestored      bool                   `protobuf:"varint,8,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`               // this cluster has the state of a backup of former
+	Later           []*RemoteCluster       `protobuf:"bytes,9,rep,name=later,proto3" json:"later,omitempty"`                                            // the clusters whose replies have shown a term that is not lower
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -375,6 +376,13 @@ func (x *Succession) GetIsRestored() bool {
 		return x.IsRestored
 	}
 	return false
+}
+
+func (x *Succession) GetLater() []*RemoteCluster {
+	if x != nil {
+		return x.Later
+	}
+	return nil
 }
 
 // ClusterRoleChange replaces a ClusterRole that has the same change_count, and raises that. A repeated copy succeeds
@@ -563,7 +571,7 @@ const file_qgraph_wire_v1_standby_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x127\n" +
 	"\aprimary\x18\x02 \x01(\v2\x1d.qgraph.wire.v1.RemoteClusterR\aprimary\x12!\n" +
 	"\ffirst_cursor\x18\x03 \x01(\tR\vfirstCursor\x12#\n" +
-	"\rdiscards_data\x18\x04 \x01(\bR\fdiscardsData\"\xd2\x02\n" +
+	"\rdiscards_data\x18\x04 \x01(\bR\fdiscardsData\"\x87\x03\n" +
 	"\n" +
 	"Succession\x125\n" +
 	"\x06former\x18\x01 \x01(\v2\x1d.qgraph.wire.v1.RemoteClusterR\x06former\x12\x1f\n" +
@@ -576,7 +584,8 @@ const file_qgraph_wire_v1_standby_proto_rawDesc = "" +
 	"\n" +
 	"fenced_ids\x18\a \x03(\x06R\tfencedIds\x12\x1f\n" +
 	"\vis_restored\x18\b \x01(\bR\n" +
-	"isRestored\"y\n" +
+	"isRestored\x123\n" +
+	"\x05later\x18\t \x03(\v2\x1d.qgraph.wire.v1.RemoteClusterR\x05later\"y\n" +
 	"\x11ClusterRoleChange\x12/\n" +
 	"\x04role\x18\x01 \x01(\v2\x1b.qgraph.wire.v1.ClusterRoleR\x04role\x123\n" +
 	"\x05fence\x18\x02 \x01(\v2\x1d.qgraph.wire.v1.RemoteClusterR\x05fence\"\x95\x02\n" +
@@ -613,20 +622,21 @@ var file_qgraph_wire_v1_standby_proto_goTypes = []any{
 	(*StandbyProgress)(nil),   // 5: qgraph.wire.v1.StandbyProgress
 }
 var file_qgraph_wire_v1_standby_proto_depIdxs = []int32{
-	2, // 0: qgraph.wire.v1.ClusterRole.pairing:type_name -> qgraph.wire.v1.Pairing
-	3, // 1: qgraph.wire.v1.ClusterRole.succession:type_name -> qgraph.wire.v1.Succession
-	1, // 2: qgraph.wire.v1.RemoteCluster.unfenced:type_name -> qgraph.wire.v1.RemoteCluster
-	1, // 3: qgraph.wire.v1.RemoteCluster.superseded:type_name -> qgraph.wire.v1.RemoteCluster
-	1, // 4: qgraph.wire.v1.Pairing.primary:type_name -> qgraph.wire.v1.RemoteCluster
-	1, // 5: qgraph.wire.v1.Succession.former:type_name -> qgraph.wire.v1.RemoteCluster
-	1, // 6: qgraph.wire.v1.Succession.earlier_unfenced:type_name -> qgraph.wire.v1.RemoteCluster
-	0, // 7: qgraph.wire.v1.ClusterRoleChange.role:type_name -> qgraph.wire.v1.ClusterRole
-	1, // 8: qgraph.wire.v1.ClusterRoleChange.fence:type_name -> qgraph.wire.v1.RemoteCluster
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	2,  // 0: qgraph.wire.v1.ClusterRole.pairing:type_name -> qgraph.wire.v1.Pairing
+	3,  // 1: qgraph.wire.v1.ClusterRole.succession:type_name -> qgraph.wire.v1.Succession
+	1,  // 2: qgraph.wire.v1.RemoteCluster.unfenced:type_name -> qgraph.wire.v1.RemoteCluster
+	1,  // 3: qgraph.wire.v1.RemoteCluster.superseded:type_name -> qgraph.wire.v1.RemoteCluster
+	1,  // 4: qgraph.wire.v1.Pairing.primary:type_name -> qgraph.wire.v1.RemoteCluster
+	1,  // 5: qgraph.wire.v1.Succession.former:type_name -> qgraph.wire.v1.RemoteCluster
+	1,  // 6: qgraph.wire.v1.Succession.earlier_unfenced:type_name -> qgraph.wire.v1.RemoteCluster
+	1,  // 7: qgraph.wire.v1.Succession.later:type_name -> qgraph.wire.v1.RemoteCluster
+	0,  // 8: qgraph.wire.v1.ClusterRoleChange.role:type_name -> qgraph.wire.v1.ClusterRole
+	1,  // 9: qgraph.wire.v1.ClusterRoleChange.fence:type_name -> qgraph.wire.v1.RemoteCluster
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_standby_proto_init() }

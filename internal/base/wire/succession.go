@@ -64,12 +64,24 @@ func (s *Succession) EndFencing(clusterID uint64) {
 // AddUnfenced adds those of clusters to ListUnfenced that are new in this term, apart from that with ownID. It returns their IDs.
 func (s *Succession) AddUnfenced(ownID uint64, clusters []*RemoteCluster) (addedIDs []uint64) {
 	for _, cluster := range clusters {
-		isListed := slices.ContainsFunc(s.EarlierUnfenced, func(listed *RemoteCluster) bool { return listed.Id == cluster.Id })
-		if !isListed && cluster.Id != ownID && cluster.Id != s.Former.GetId() && !slices.Contains(s.FencedIds, cluster.Id) {
+		if !containsCluster(s.EarlierUnfenced, cluster.Id) && cluster.Id != ownID && cluster.Id != s.Former.GetId() && !slices.Contains(s.FencedIds, cluster.Id) {
 			s.EarlierUnfenced, addedIDs = append(s.EarlierUnfenced, cluster.cloneWithoutLists()), append(addedIDs, cluster.Id)
 		}
 	}
 	return addedIDs
+}
+
+// AddLater adds those of clusters to s.Later whose term is at least that of own. Their fences may be lower than one that it has already.
+func (s *Succession) AddLater(own *RemoteCluster, clusters []*RemoteCluster) {
+	for _, cluster := range clusters {
+		if cluster.Term >= own.Term && cluster.Id != own.Id && !containsCluster(s.Later, cluster.Id) {
+			s.Later = append(s.Later, cluster.cloneWithoutLists())
+		}
+	}
+}
+
+func containsCluster(clusters []*RemoteCluster, id uint64) bool {
+	return slices.ContainsFunc(clusters, func(cluster *RemoteCluster) bool { return cluster.Id == id })
 }
 
 func (c *RemoteCluster) cloneWithoutLists() *RemoteCluster {
@@ -87,7 +99,7 @@ func (l *Layout) MergeFence(other *RemoteCluster) *RemoteCluster {
 	}
 	merged := higher.CloneVT()
 	for _, lower := range slices.Concat([]*RemoteCluster{l.Fence}, l.Fence.Superseded) {
-		if lower.Id != merged.Id && !slices.ContainsFunc(merged.Superseded, func(listed *RemoteCluster) bool { return listed.Id == lower.Id }) {
+		if lower.Id != merged.Id && !containsCluster(merged.Superseded, lower.Id) {
 			merged.Superseded = append(merged.Superseded, lower.cloneWithoutLists())
 		}
 	}
@@ -102,7 +114,7 @@ func (l *Layout) ListSuccessors() (successors []*RemoteCluster) {
 	if primary := l.ClusterRole.GetPairing().GetPrimary(); slices.Contains(primary.GetAncestorIds(), l.ClusterId) {
 		successors = append(successors, primary)
 	}
-	return successors
+	return append(successors, l.ClusterRole.GetSuccession().GetLater()...)
 }
 
 // ListRivals returns the other clusters that may serve this one's applications, as far as it knows. It may repeat one.

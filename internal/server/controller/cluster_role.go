@@ -71,6 +71,7 @@ func (c *Controller) RecordFencing(ctx context.Context, term, fencedID uint64, r
 				setAncestors(layout, append(layout.AncestorClusterIds, id))
 			}
 		}
+		succession.AddLater(layout.DescribeAsRemote(), rivals)
 		if fencedID != 0 {
 			succession.EndFencing(fencedID)
 		}
