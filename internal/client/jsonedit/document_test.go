@@ -61,7 +61,7 @@ func (c *cargo) UnmarshalJSON(text []byte) error {
 	return err
 }
 
-// grade also accepts "frozen", a former name of zero.
+// grade ignores case, and also accepts "frozen", a former name of "chilled".
 type grade int
 
 var gradeNames = []string{"none", "dry", "chilled"}
@@ -69,11 +69,8 @@ var gradeNames = []string{"none", "dry", "chilled"}
 func (g grade) MarshalText() ([]byte, error) { return []byte(gradeNames[g]), nil }
 
 func (g *grade) UnmarshalText(text []byte) error {
-	index := slices.Index(gradeNames, string(text))
-	if index < 0 && string(text) != "frozen" {
-		return errors.New("unknown grade")
-	}
-	*g = grade(max(0, index))
+	name := strings.Replace(strings.ToLower(string(text)), "frozen", "chilled", 1)
+	*g = grade(max(0, slices.Index(gradeNames, name)))
 	return nil
 }
 
@@ -195,10 +192,10 @@ func TestValueThatItsTypeCannotReproduceIsKeptOrRefused(t *testing.T) {
 		Ratios []float64 `json:"ratios,omitempty"`
 		Count  int       `json:"count,omitempty,string"`
 	}
-	const original = `{"grade":"frozen","cargo":{"kg":1,"hazard":true},"ratio":16777217,"ratios":[0.12345678901234567890123],"count":"0"}`
+	const original = `{"grade":"frozen","cargo":{"kg":0,"hazard":true},"ratio":16777217,"ratios":[0.12345678901234567890123],"count":"0"}`
 	expectEdit(t, original, func(*load) {}, original)
 	expectEdit(t, original, func(value *load) { value.Grade, value.Ratio, value.Ratios, value.Count = 1, 2, nil, 3 },
-		`{"grade":"dry","cargo":{"kg":1,"hazard":true},"ratio":2,"count":"3"}`)
+		`{"grade":"dry","cargo":{"kg":0,"hazard":true},"ratio":2,"count":"3"}`)
 	expectEdit(t, original, func(value *load) { value.Cargo.Kg++ }, "after: .cargo.hazard")
 	expectEdit(t, original, func(value *load) { value.Ratios = append(value.Ratios, 1) }, "after: .ratios[0]")
 	expectEdit(t, `{"cargo":{"weight":1200}}`, func(value *load) { value.Cargo = cargo{} }, `{}`)

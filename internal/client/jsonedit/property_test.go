@@ -72,7 +72,7 @@ func TestRandomMovesAndEditsKeepEachStructsMembers(t *testing.T) {
 		Open, Done []trackedStop
 		BySlot     map[int]*trackedStop
 	}
-	others := []string{"", `,"gate":1`, `,"gate":2,"phone":{"a":[null]}`, `,"id":340123450000000017`, `,"grade":"frozen"`, `,"grade":"none"`}
+	others := []string{"", `,"gate":1`, `,"gate":2,"phone":{"a":[null]}`, `,"id":340123450000000017`, `,"grade":"frozen"`, `,"grade":"none"`, `,"grade":"NONE"`}
 	formatStop := func(s trackedStop) string { return fmt.Sprintf(`{"rank":%d%s}`, s.Rank, others[s.OtherIndex]) }
 	formatTour := func(value tour) string {
 		var lists [3][]string
@@ -169,9 +169,10 @@ func drawAssortmentText(random *rand.Rand, depth int) string {
 	members := []string{
 		`"count":9007199254740993`, `"COUNT":2`, `"Twice":3`, `"Lost":4`, `"promoted":5`, `"flag":false`, `"flag":true`, `"flag":null`,
 		`"text":"\ud800"`, `"text":"\u003c"`, `"ratio":0.10`, `"ratio":16777217`, `"ratio":-0.0`, `"grade":"frozen"`, `"grade":"dry"`,
-		`"cargo":{"kg":1}`, `"cargo":{"weight":1}`, `"cargo":{"kg":2,"x":1}`, `"at":"2027-01-08T05:00:00.120+01:00"`, `"at":null`,
+		`"cargo":{"kg":1}`, `"cargo":{"weight":1}`, `"cargo":{"kg":0,"x":1}`, `"at":"2027-01-08T05:00:00.120+01:00"`, `"at":null`,
 		`"numbers":[]`, `"numbers":[1.0,null]`, `"numbers":[0.10000000000000001]`, `"byID":{"1":"frozen"}`, `"byID":{"01":"dry","1":"dry"}`,
 		`"any":[340123450000000017,0.10000000000000001,{"a":null}]`, `"any":{"a":1,"a":2}`, `"Ignored":1`, `"-":1`, `"x":{"y":1e400}`, `"x":null`,
+		`"cargo":{"kg":2,"x":1}`, `"grade":"NONE"`,
 	}
 	chosen := make([]string, random.IntN(4))
 	for index := range chosen {

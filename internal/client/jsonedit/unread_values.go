@@ -5,15 +5,17 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 )
 
 // Only the Go value shows what a function has done. This file refuses the results for which that leaves two readings.
 
-// visitLossyValues calls visit for each innermost value of stored that baseline, the encoding of its goType, does not
+// visitLossyValues calls visit for stored, and for each value within it that baseline, the encoding of its goType, does not
 // reproduce. It enters only slices, arrays and maps. goType may be nil.
 func visitLossyValues(stored, baseline string, goType reflect.Type, visit func(stored, baseline string, goType reflect.Type) error) error {
-	if goType == nil || describeType(goType).getElementType() == nil || !isContainer(stored) || stored[0] != baseline[0] {
-		return visit(stored, baseline, goType)
+	err := visit(stored, baseline, goType)
+	if err != nil || goType == nil || describeType(goType).getElementType() == nil || !isContainer(stored) || stored[0] != baseline[0] {
+		return err
 	}
 	elementType, baselines := describeType(goType).getElementType(), newItemFinder(baseline)
 	for index, child := range splitItems(stored) {
@@ -30,33 +32,59 @@ func visitLossyValues(stored, baseline string, goType reflect.Type, visit func(s
 	return nil
 }
 
-// findUnreadValue returns a *LossError if goType has read nothing of stored, and so has its default. To assign that
-// default changes nothing in the Go value, so it cannot be told from leaving stored as it is.
+// findUnreadValue returns a *LossError if goType decodes stored to zero, although stored does not spell that zero. To
+// assign zero changes nothing in the Go value, so it cannot be told from leaving stored as it is.
 func findUnreadValue(stored, baseline string, goType reflect.Type) error {
-	if goType != nil && (isNumber(stored) && isSameScalar(baseline, "0") || decodesAsUnknown(stored, goType)) {
-		return newLossError("is %.60s, which %v decodes to its default, so an assignment of that cannot be detected; "+
-			"assign another value, or declare that member as it is stored", describeValue(stored), goType)
+	if goType == nil || !decodesToZero(stored, baseline, describeType(goType)) || isSpellingOfZero(stored, baseline) {
+		return nil
 	}
-	return nil
+	return newLossError("is %.60s, which %v decodes to zero, so an assignment of zero cannot be detected; "+
+		"assign another value, or declare that member as it is stored", describeValue(stored), goType)
 }
 
-// decodesAsUnknown reports whether a custom goType decodes stored as it does a value that it cannot know. Any other
-// text, such as "90m" for a duration, is only another spelling of its value.
-func decodesAsUnknown(stored string, goType reflect.Type) bool {
-	var unknown string
-	switch {
-	case isObject(stored):
-		unknown = `{"qgraph-unknown":true}`
-	case isNumber(stored):
-		unknown = "987654321"
-	case stored[0] == '"' && stored != `""`:
-		unknown = `"qgraph-unknown"`
+// decodesToZero reports whether stored is a number that is rounded to 0, or a custom type decodes it to a zero or empty value.
+func decodesToZero(stored, baseline string, description *typeDescription) bool {
+	if !description.isCustom {
+		return isNumber(stored) && isSameScalar(baseline, "0")
 	}
-	if unknown == "" || !describeType(goType).isCustom {
+	decoded := reflect.New(description.goType).Elem()
+	if json.Unmarshal([]byte(stored), decoded.Addr().Interface()) != nil {
 		return false
 	}
-	decoded, fallback := reflect.New(goType).Interface(), reflect.New(goType).Interface()
-	return json.Unmarshal([]byte(unknown), fallback) == nil && json.Unmarshal([]byte(stored), decoded) == nil && reflect.DeepEqual(decoded, fallback)
+	return decoded.IsZero() || (decoded.Kind() == reflect.Slice || decoded.Kind() == reflect.Map) && decoded.Len() == 0
+}
+
+// isSpellingOfZero reports whether stored is a zero literal, or is baseline, the encoding of a zero, except for case and
+// quotes. An object may also have unknown members beside those of baseline.
+func isSpellingOfZero(stored, baseline string) bool {
+	if isZeroLiteral(stored) {
+		return true
+	}
+	if !isObject(stored) || !isObject(baseline) {
+		return isSameScalar(stored, baseline) || strings.EqualFold(strings.Trim(stored, `"`), strings.Trim(baseline, `"`))
+	}
+	baselines, hasKnownMember := newItemFinder(baseline), false
+	for _, member := range splitItems(stored) {
+		if encoded := baselines.findText(matchName(baselines, member.name)); encoded != "" {
+			if !isSpellingOfZero(member.text, encoded) {
+				return false
+			}
+			hasKnownMember = true
+		}
+	}
+	return hasKnownMember
+}
+
+// isZeroLiteral reports whether text is null, false, 0, "", a string such as "0:00" that starts with 0 and has no other
+// digit, or a container of only such values.
+func isZeroLiteral(text string) bool {
+	switch {
+	case isContainer(text):
+		return !slices.ContainsFunc(splitItems(text), func(child item) bool { return !isZeroLiteral(child.text) })
+	case strings.HasPrefix(text, `"0`):
+		return !strings.ContainsAny(text, "123456789")
+	}
+	return text == "null" || text == "false" || text == `""` || isSameScalar(text, "0")
 }
 
 // partialValue is a stored object or array that its Go type has read only in part.
@@ -103,7 +131,7 @@ func countContainers(counts map[string]int, text string, step int) {
 	}
 }
 
-// countEncodings adds step to the count of each nonzero object or array within value that has goType.
+// countEncodings adds step to the count of each nonzero, nonempty object or array within value that has goType.
 func countEncodings(counts map[string]int, value reflect.Value, goType reflect.Type, step int) {
 	content := dereferenceValue(value)
 	if !content.IsValid() || content.IsZero() {
@@ -114,7 +142,8 @@ func countEncodings(counts map[string]int, value reflect.Value, goType reflect.T
 	case (value.Type() == goType || content.Type() == goType) && content.CanInterface():
 		addressable := reflect.New(content.Type())
 		addressable.Elem().Set(content)
-		if encoded, _ := json.Marshal(addressable.Interface()); isContainer(string(encoded)) { // the whole value has an encoding
+		encoded, _ := json.Marshal(addressable.Interface()) // the whole value has an encoding
+		if isContainer(string(encoded)) && !isCleared(string(encoded)) {
 			counts[string(encoded)] += step
 		}
 	case description.getElementType() != nil:
