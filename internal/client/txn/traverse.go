@@ -27,10 +27,15 @@ type walk struct {
 	sortedLabels []string
 	visited      map[string]struct{}
 	next         []string
+	isTruncated  bool // Limit has excluded a key
 }
 
 func (w *walk) enqueue(key string) {
-	if _, found := w.visited[key]; !found && (w.Limit == 0 || len(w.visited) < w.Limit) {
+	switch _, found := w.visited[key]; {
+	case found:
+	case w.Limit > 0 && len(w.visited) == w.Limit:
+		w.isTruncated = true
+	default:
 		w.visited[key] = struct{}{}
 		w.next = append(w.next, key)
 	}
@@ -55,27 +60,33 @@ func (w *walk) reserve(keyCount int) {
 // the first level that is not all local, one TraverseRequest prefetches the remainder. As the
 // first read of a view, it prefetches the whole walk instead, as a consistent set (V2).
 func (t *Tx) Traverse(traversal Traversal) ([]Object, error) {
+	objects, _, err := t.TraverseWithTruncation(traversal)
+	return objects, err
+}
+
+// TraverseWithTruncation is Traverse, and also reports whether Limit has excluded a key. It does not read that key.
+func (t *Tx) TraverseWithTruncation(traversal Traversal) (objects []Object, isTruncated bool, err error) {
 	if err := t.beginRead(); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	defer t.endCall()
 	if traversal.Depth < 0 || traversal.Limit < 0 {
-		return nil, t.endRunOnError(
+		return nil, false, t.endRunOnError(
 			fmt.Errorf("%w: Traversal has Depth %d and Limit %d, expected 0 or more", ErrInvalid, traversal.Depth, traversal.Limit))
 	}
 	w := walk{Traversal: traversal, sortedLabels: slices.Sorted(slices.Values(traversal.Labels)), visited: map[string]struct{}{}}
 	for _, key := range traversal.Roots {
 		if err := t.checkKey(key); err != nil {
-			return nil, t.endRunOnError(err)
+			return nil, false, t.endRunOnError(err)
 		}
 		w.enqueue(key)
 	}
 	t.hasTraversed = true
-	objects, err := t.runWalk(&w)
+	objects, err = t.runWalk(&w)
 	if err := t.endRead(err); err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	return objects, nil
+	return objects, w.isTruncated, nil
 }
 
 func (t *Tx) runWalk(w *walk) ([]Object, error) {

@@ -66,6 +66,9 @@ func TestSecuredCluster(t *testing.T) {
 	t.Run("foreign token", func(t *testing.T) { c.expectNothing(t, forged, 401) })
 	t.Run("token without the right", func(t *testing.T) { c.expectNothing(t, withToken, 403) })
 	t.Run("certificate without the right", func(t *testing.T) { c.expectNothing(t, withCertificate, 403) })
+	t.Run("unreadable key beyond the limit of a traversal", func(t *testing.T) {
+		withToken.expect(t, "/v1/traverse", `{"keys": ["own/1"], "limit": 1}`, 200, `"truncated": true`)
+	})
 	t.Run("wire requests", func(t *testing.T) { c.testWireRequests(t, withToken) })
 	t.Run("idempotency keys", func(t *testing.T) { c.testIdempotencyKeys(t, withToken, withCertificate) })
 	t.Run("monitor", c.testMonitor)

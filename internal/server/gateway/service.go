@@ -207,10 +207,10 @@ func (s service) Traverse(ctx context.Context, request *qgraphv1.TraverseRequest
 	if err != nil {
 		return nil, convertError(err)
 	}
-	traversal := txn.Traversal{Roots: request.Keys, Labels: request.Labels, Depth: resolveDepth(request.Depth), Limit: limit + 1}
+	traversal := txn.Traversal{Roots: request.Keys, Labels: request.Labels, Depth: resolveDepth(request.Depth), Limit: limit}
 	return runView(ctx, s, request.Background, func(tx *txn.Tx, versions epoch) (*qgraphv1.TraverseResponse, error) {
-		objects, err := tx.Traverse(traversal)
-		return &qgraphv1.TraverseResponse{Objects: versions.convertObjects(objects[:min(len(objects), limit)]...), Truncated: len(objects) > limit}, err
+		objects, isTruncated, err := tx.TraverseWithTruncation(traversal)
+		return &qgraphv1.TraverseResponse{Objects: versions.convertObjects(objects...), Truncated: isTruncated}, err
 	})
 }
 
