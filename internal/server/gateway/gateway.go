@@ -7,8 +7,10 @@ package gateway
 import (
 	"context"
 	"crypto/tls"
+	"log/slog"
 	"math"
 	"net/http"
+	"runtime/debug"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -43,6 +45,7 @@ type Backend interface {
 type Gateway struct {
 	backend       Backend
 	authenticator *auth.Authenticator
+	logger        *slog.Logger
 	sessions      *sessionPool
 	admission     admission
 	watchRequests admission // only the bytes of the requests that are being received
@@ -54,8 +57,8 @@ type Gateway struct {
 }
 
 // New returns a Gateway, which the caller must close. authenticator is nil without TLS.
-func New(backend Backend, authenticator *auth.Authenticator) *Gateway {
-	gateway := &Gateway{backend: backend, authenticator: authenticator, sessions: newSessionPool(backend)}
+func New(backend Backend, authenticator *auth.Authenticator, logger *slog.Logger) *Gateway {
+	gateway := &Gateway{backend: backend, authenticator: authenticator, logger: logger, sessions: newSessionPool(backend)}
 	gateway.lifetime, gateway.cancel = context.WithCancel(context.Background())
 	return gateway
 }
@@ -78,7 +81,7 @@ func (g *Gateway) register(mux *http.ServeMux) {
 		// large read (journal/public-api.md). A reverse proxy can compress for slow links.
 		connect.WithCompressMinBytes(math.MaxInt),
 		connect.WithCodec(jsonCodec{"json"}), connect.WithCodec(jsonCodec{"json; charset=utf-8"}), connect.WithCodec(binaryCodec{}),
-		g.admission.limitDecompression(),
+		g.admission.limitDecompression(), connect.WithRecover(g.logPanic),
 	}
 	path, graphHandler := qgraphv1.NewGraphServiceHandler(service{g}, options...)
 	handler := g.requireCredential(g.admission.limitRequests(parseMaxQueueDelay(graphHandler)))
@@ -100,6 +103,12 @@ func (g *Gateway) register(mux *http.ServeMux) {
 	mux.Handle("GET /v1/status", g.requireCredential(http.HandlerFunc(g.serveStatus)))
 	mux.HandleFunc("GET /restartz", g.serveRestartCheck)
 	registerPage(mux)
+}
+
+// logPanic logs the panic of a handler, and aborts the request, whose outcome is unknown.
+func (g *Gateway) logPanic(_ context.Context, spec connect.Spec, _ http.Header, cause any) error {
+	g.logger.Error("a request handler panicked", "procedure", spec.Procedure, "panic", cause, "stack", string(debug.Stack()))
+	panic(http.ErrAbortHandler)
 }
 
 // rewriteToProcedure serves a short path. It takes any body as JSON, because `curl -d` declares a form.
