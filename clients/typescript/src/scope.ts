@@ -12,7 +12,9 @@ interface RunStatus {
 const missingAwaitMessage = "a transaction function returned before its work had finished; is an await missing?";
 const openChildMessage =
   "a transaction was used while its nest was open; inside a nest use only the function's argument, and await each nest before any other call";
-const failedNestMessage = "code of a failed nest has used the outer transaction; inside a nest use only the function's argument";
+const failedNestMessage =
+  "code that a failed nest has started used the outer transaction; inside a nest use only the function's argument, " +
+  "and wrap a task in AsyncResource.bind if a queue that the nest has started runs it";
 const pendingReadMessage = "nest was called while a read of its transaction was in progress; await each read before a nest";
 
 /** The innermost nest that has started the running code, also through a timer. */

@@ -1,5 +1,6 @@
 // A program for nest.test.ts, which runs it with each build of the client. Its argument is a server's URL.
 import assert from "node:assert/strict";
+import { AsyncResource } from "node:async_hooks";
 import { setImmediate as yieldToEventLoop } from "node:timers/promises";
 import { Client, type Transaction } from "@dalmoor-freight/qgraph";
 
@@ -73,6 +74,20 @@ await expectOutcome("a timer of a failed nest writes through the outer transacti
   endNest();
   await written;
 });
+
+// Without AsyncResource.bind, the task has the context of the nest, as the timer above does.
+for (const isBound of [false, true]) {
+  await expectOutcome(`a queue that a failed nest has started runs an outer task, bound: ${isBound}`, isBound ? ["late"] : timerOutcome, async (tx, prefix) => {
+    let [submitTask, drained] = [(_task: () => void) => {}, Promise.resolve()];
+    await tx.nest(() => {
+      drained = new Promise<() => void>((resolve) => (submitTask = resolve)).then((task) => task());
+      throw failure;
+    }).catch(ignoreError);
+    const task = () => tx.put(`${prefix}late`, "");
+    submitTask(isBound ? AsyncResource.bind(task) : task);
+    await drained;
+  });
+}
 
 await expectOutcome("a timer of the outer function writes after a failed nest", ["outer"], async (tx, prefix) => {
   await tx.nest(() => yieldToEventLoop().then(() => Promise.reject(failure))).catch(ignoreError);
