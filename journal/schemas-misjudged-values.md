@@ -14,6 +14,13 @@ Model-run tests found all four. The tests are in `internal/base/schema`.
 - The evaluation of an `if` is not charged, so no value needs more steps than before, and none becomes invalid. Below an `if`, nothing is evaluated and both branches count. That bounds the extra work by the count. A separate budget for evaluations was rejected, because the result would depend on the order of a map.
 - `duration` still accepts a skipped unit, as in `PT1H30S`. The grammar of RFC 3339 lacks that, but ISO 8601 has it and Java writes it.
 
+## Open
+
+A later model-run test found two more cases. Each has a test that is expected to fail, and no fix was built.
+
+- Every lone surrogate is read as U+FFFD, as in `encoding/json`, so two different ones compare equal. With WTF-8, the library would count three characters for each, and a stored pattern that has one would no longer compile.
+- A stored `meta/core` schema with a cycle in a keyword that its dialect ignored no longer compiles, and refuses every write until it is replaced. To read it in its dialect would disable its other keywords again.
+
 ## Stored objects
 
 Only writes are checked, and restores and standbys are exempt. So an object that only the lax checks accepted stays readable and is copied, and its next write must fit. During an upgrade, the session server's release decides. Once the cluster has version 4, every schema is checked again, so `valid` is no result of the lax checks (`TestSchemasOfVersion3AreCheckedAgainOnce` in `internal/base/index`). That costs one background pass over those objects. The exception is a restore or promotion by the new command on a cluster that still has version 3, whose check counts as strict.

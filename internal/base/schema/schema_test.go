@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 const shipmentSchema = `{
@@ -227,6 +228,20 @@ func TestOtherDialectIsRefusedAndDisablesNoStoredKeyword(t *testing.T) {
 		}
 	}
 	mustCompile(t, `{"$schema": "https://json-schema.org/draft/2020-12/schema", "properties": {"$schema": {"const": {`+core+`}}}}`)
+}
+
+func TestDifferentLoneSurrogatesAreUniqueItems(t *testing.T) {
+	knownbug.ExpectFailure(t, mustCompile(t, `{"uniqueItems": true}`).Check(`["\ud800", "\ud801"]`, new(MaxValueSteps)))
+}
+
+// Its dialect ignores "allOf", so 65449ab saw no cycle.
+func TestStoredSchemaWithACycleInAnIgnoredKeywordAcceptsValues(t *testing.T) {
+	set := CompileSet(&wire.Schema{Document: `{"$schema": "https://json-schema.org/draft/2020-12/meta/core", "allOf": [{"$ref": "#"}]}`})
+	_, violation, err := set.CheckValue("key", `1`, new(MaxValueSteps))
+	if violation != nil {
+		err = errors.New(violation.Message)
+	}
+	knownbug.ExpectFailure(t, err)
 }
 
 func TestOnlySelectedBranchesOfARecursiveSchemaCount(t *testing.T) {
