@@ -13,8 +13,8 @@ It caught every `OSError`. It also dropped a handler's exception if the run's re
 A handler is recognised in the traceback: it is called with the interrupted frame as an argument. Its exception causes no retry, no rerun and no resolving. Comparing the elapsed time with the socket's timeout was not
 chosen, because it covers one type, and only inside a request.
 
-`socket.create_connection` itself drops an `OSError` while a host name has further addresses to try. That remains.
+`socket.create_connection` itself drops an `OSError` while a host name has further addresses to try. So `Connection.connect` resolves the name, and passes it one address at a time.
 
 ## Test
 
-The two `test_exception_of_a_signal_handler_*`.
+The two `test_exception_of_a_signal_handler_*`, and `test_connect_tries_the_next_address_unless_a_signal_handler_has_raised`.

@@ -42,7 +42,12 @@ func TestPythonClient(t *testing.T) {
 	local := clustertest.Start(t, threeServers)
 	runQGraph(t, local, "changes", "enable")
 	runQGraph(t, local, "function", "deploy", "../e2e/testdata/calls")
-	runPythonTests(t, local, "tests/test_client.py")
+	runPythonTests(t, "tests/test_client.py", formatURLsVariable(local))
+}
+
+func TestPythonFailover(t *testing.T) {
+	clustertest.RequireProgram(t, "python3", "-c", "from typing import Self")
+	runPythonTests(t, "tests/test_failover.py")
 }
 
 func TestPythonClientWithARangeRight(t *testing.T) {
@@ -56,15 +61,19 @@ func TestPythonClientWithARangeRight(t *testing.T) {
 	if err := errors.Join(adminErr, err); err != nil {
 		t.Fatal(err)
 	}
-	runPythonTests(t, local, "tests/test_tls.py", "QGRAPH="+clustertest.BuildBinary(t),
+	runPythonTests(t, "tests/test_tls.py", formatURLsVariable(local), "QGRAPH="+clustertest.BuildBinary(t),
 		"QGRAPH_TLS_CA="+local.GetIssuer().GetTrustPath(), "ADMIN_TOKEN="+adminToken, "DISPATCHER_TOKEN="+dispatcherToken)
 }
 
-func runPythonTests(t *testing.T, local *devcluster.Cluster, path string, variables ...string) {
+func formatURLsVariable(local *devcluster.Cluster) string {
+	return "QGRAPH_URLS=" + local.GetURL(0) + "," + local.GetURL(1) + "," + local.GetURL(2)
+}
+
+func runPythonTests(t *testing.T, path string, variables ...string) {
 	t.Helper()
 	command := exec.CommandContext(t.Context(), "python3", "-B", "-W", "error", "-m", "unittest", path)
 	command.Dir = "../../clients/python"
-	command.Env = append(append(os.Environ(), variables...), "QGRAPH_URLS="+local.GetURL(0)+","+local.GetURL(1)+","+local.GetURL(2))
+	command.Env = append(os.Environ(), variables...)
 	if output, err := command.CombinedOutput(); err != nil || strings.Contains(string(output), "Warning") {
 		t.Fatalf("%v\n%s", err, output)
 	}

@@ -13,6 +13,8 @@ from .objects import Message, Object, decode_object
 from .transport import Transport
 
 _LEASE_SECONDS = 10
+_RENEWAL_INTERVAL_SECONDS = _LEASE_SECONDS / 4
+_LEASE_REQUEST_TIMEOUT_SECONDS = 1  # so that a request gets past two silent servers well before the lease expires
 _RECEIVE_WAIT_SECONDS = 1  # bounds the time until a worker notices its stop event
 
 
@@ -46,33 +48,36 @@ def run_worker(
 ) -> None:
     request = {**request, "waitMs": _RECEIVE_WAIT_SECONDS * 1000, "leaseMs": _LEASE_SECONDS * 1000}
     while not stop.is_set():
+        start = time.monotonic()
         try:
-            deadline = time.monotonic() + _LEASE_SECONDS
-            response = transport.send_until_answered("changes/receive", request, deadline, _RECEIVE_WAIT_SECONDS)
+            response = transport.send_until_answered("changes/receive", request, start + _LEASE_SECONDS, _RECEIVE_WAIT_SECONDS)
         except QGraphError as error:
             if error.is_transient:
                 continue
             raise
         if response["transactions"]:
-            with _hold_lease(transport, {"consumer": request["consumer"], "lease": response["lease"]}):
+            with _hold_lease(transport, {"consumer": request["consumer"], "lease": response["lease"]}, start):
                 require_completion("handle_batch", handle_batch([_decode_transaction(message) for message in response["transactions"]]))
 
 
 @contextlib.contextmanager
-def _hold_lease(transport: Transport, lease: Message) -> Iterator[None]:
+def _hold_lease(transport: Transport, lease: Message, receive_start: float) -> Iterator[None]:
     """Renew lease while the block runs. Then acknowledge it, or release it if the block has raised an exception.
 
+    Renewals are timed from the start of the previous request, so a failed or slow one is followed by the next at once.
     A process that the block forks does neither, because its parent may still be handling the batch.
     """
 
-    def send_request(verb: str) -> None:
+    def send_request(verb: str, deadline: float) -> None:
         # If this fails, the lease expires and its batch is delivered again. The next receive reports a lasting cause.
         with contextlib.suppress(QGraphError):
-            transport.send_until_answered("changes/" + verb, lease, time.monotonic() + _LEASE_SECONDS / 2)
+            transport.send_until_answered("changes/" + verb, lease, deadline, first_timeout_seconds=_LEASE_REQUEST_TIMEOUT_SECONDS)
 
     def renew_until_finished() -> None:
-        while not finished.wait(_LEASE_SECONDS / 4):
-            send_request("renew")
+        next_renewal = receive_start + _RENEWAL_INTERVAL_SECONDS
+        while not finished.wait(next_renewal - time.monotonic()):
+            next_renewal = time.monotonic() + _RENEWAL_INTERVAL_SECONDS
+            send_request("renew", next_renewal)
 
     finished, verb, process_id = threading.Event(), "release", os.getpid()
     renewer = threading.Thread(target=renew_until_finished, name="qgraph-lease", daemon=True)
@@ -85,7 +90,7 @@ def _hold_lease(transport: Transport, lease: Message) -> Iterator[None]:
     finally:
         if process_id == os.getpid():
             finished.set()
-            send_request(verb)
+            send_request(verb, time.monotonic() + _LEASE_SECONDS)
             renewer.join()
 
 

@@ -49,7 +49,7 @@ class NoResponseError(UnknownOutcomeError):
 
 
 class ConnectError(QGraphError):
-    """No connection to a server could be opened, so the request was not sent."""
+    """No connection to a server could be opened, or it answered no health check, so the request was not sent."""
 
 
 def parse_error(body: dict[str, Any]) -> QGraphError:

@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import json
+import math
 import os
 import random
 import selectors
@@ -14,17 +15,20 @@ from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from urllib.parse import SplitResult, urlsplit
 
-from .callbacks import is_from_signal_handler
+from .connections import Connection, TLSConnection, is_connection_error
 from .errors import ConnectError, NoResponseError, QGraphError, UnknownOutcomeError, parse_error
 from .forks import delay_forks
 from .objects import Message, encode_json
 
 _CONNECT_TIMEOUT_SECONDS = 2.0
+_MIN_TIMEOUT_SECONDS = 0.001
 _MAX_SERVER_TIMEOUT_SECONDS = 60.0
 # How much longer than its server a request waits, so that the server's definite answer can arrive.
 _RESPONSE_MARGIN_SECONDS = 1.0
 # A request that takes longer is repeated on the next server, because its server may be paused.
 _FIRST_TIMEOUT_SECONDS = 2.0
+# How long failover skips a server after its socket has timed out.
+_SILENT_SERVER_SKIP_SECONDS = 10.0
 
 
 class Backoff:
@@ -62,26 +66,37 @@ class Transport:
         # Each has the ID of its process. If two processes shared a socket, they would read each other's responses.
         self._idle_connections: list[deque[tuple[int, http.client.HTTPConnection]]] = [deque() for _ in self._urls]
         self._server_index = random.randrange(len(self._urls))
+        self._skip_deadlines = [-math.inf] * len(self._urls)
+
+    @property
+    def server_count(self) -> int:
+        return len(self._urls)
 
     def close(self) -> None:
         for index in range(len(self._urls)):
             while connection := self._take_idle_connection(index):
                 connection.close()
 
-    def send_until_answered(self, path: str, request: Message, deadline: float, wait_seconds: float = 0) -> Message:
+    def send_until_answered(
+        self, path: str, request: Message, deadline: float, wait_seconds: float = 0, first_timeout_seconds: float = _FIRST_TIMEOUT_SECONDS
+    ) -> Message:
         """Repeat a request that is safe to repeat. wait_seconds is how long it asks the server to wait."""
         try:
-            return self.repeat_request(path, request, deadline, Delivery(), wait_seconds)
+            return self.repeat_request(path, request, deadline, Delivery(), first_timeout_seconds + wait_seconds)
         except UnknownOutcomeError as error:
             raise QGraphError(error.code, error.message, error.failure) from None
 
-    def repeat_request(self, path: str, request: Message, deadline: float, delivery: Delivery, wait_seconds: float = 0) -> Message:
+    def repeat_request(
+        self, path: str, request: Message, deadline: float, delivery: Delivery, first_timeout_seconds: float = _FIRST_TIMEOUT_SECONDS
+    ) -> Message:
         """Send request until it succeeds, fails with an error that is not transient, or deadline passes."""
-        backoff, timeout_seconds, silent_count = Backoff(deadline), _FIRST_TIMEOUT_SECONDS + wait_seconds, 0
+        backoff, timeout_seconds, silent_count = Backoff(deadline), first_timeout_seconds, 0
         while True:
-            start = time.monotonic()
+            start, index = time.monotonic(), self._server_index
             try:
-                return self._send_once(path, request, min(timeout_seconds, deadline - start), delivery)
+                if timeout_seconds > first_timeout_seconds and len(self._urls) > 1:  # a paused server would use up the longer timeout
+                    self._probe_server(index, min(first_timeout_seconds, deadline - start))
+                return self._send_once(index, path, request, min(timeout_seconds, deadline - time.monotonic()), delivery)
             except QGraphError as error:
                 delivery.has_unknown_outcome |= isinstance(error, UnknownOutcomeError)
                 delivery.is_in_flight = False
@@ -93,27 +108,48 @@ class Transport:
                     timeout_seconds = max(timeout_seconds, 2 * (time.monotonic() - start))
                 backoff.wait_or_raise(error)
 
-    def open_stream(self, path: str, request: Message, silence_seconds: float) -> http.client.HTTPResponse:
-        """Return a response that owns its connection, and whose reads fail after silence_seconds without data."""
-        return self._start_request(path, request, silence_seconds, True, Delivery())[2]
+    def open_stream(self, path: str, request: Message, silence_seconds: float) -> tuple[int, http.client.HTTPResponse]:
+        """Return a server's index, and its response, which owns its connection. A read fails after silence_seconds without data."""
+        index = self._server_index  # a server sends the header of a stream before it does any work
+        return index, self._start_request(index, path, request, _FIRST_TIMEOUT_SECONDS, silence_seconds, Delivery())[1]
 
-    def select_next_server(self) -> None:
-        self._leave_server(self._server_index)
+    def leave_server(self, index: int, is_silent: bool) -> None:
+        """Fail over to the next server that has not been silent recently, or else to the one whose silence is the oldest."""
+        now, count = time.monotonic(), len(self._urls)
+        if is_silent:
+            self._skip_deadlines[index] = now + _SILENT_SERVER_SKIP_SECONDS
+        if self._server_index == index:  # concurrent failures of one server advance once
+            others = [(index + offset) % count for offset in range(1, count)]
+            self._server_index = min(others, key=lambda other: max(now, self._skip_deadlines[other]), default=index)
 
-    def _send_once(self, path: str, request: Message, timeout_seconds: float, delivery: Delivery) -> Message:
+    def _probe_server(self, index: int, timeout_seconds: float) -> None:
+        """Raise ConnectError unless the server answers a health check, with any status."""
+        timeout_seconds = max(_MIN_TIMEOUT_SECONDS, timeout_seconds)
+        connection = self._acquire_connection(index, timeout_seconds)
+        try:
+            with self._close_on_error(index, connection):
+                connection.sock.settimeout(timeout_seconds)
+                connection.request("GET", self._urls[index].path.rstrip("/") + "/healthz")
+                connection.getresponse().read()
+        except NoResponseError as error:
+            raise ConnectError(error.code, error.message) from error.__cause__
+        self._idle_connections[index].append((os.getpid(), connection))
+
+    def _send_once(self, index: int, path: str, request: Message, timeout_seconds: float, delivery: Delivery) -> Message:
         """Send request at most once. Raise UnknownOutcomeError if it may have taken effect."""
-        index, connection, response = self._start_request(path, request, timeout_seconds, False, delivery)
+        connection, response = self._start_request(index, path, request, timeout_seconds, None, delivery)
         with self._close_on_error(index, connection):
             message: Message = json.loads(response.read())
         self._idle_connections[index].append((os.getpid(), connection))
         return message
 
     def _start_request(
-        self, path: str, request: Message, timeout_seconds: float, is_stream: bool, delivery: Delivery
-    ) -> tuple[int, http.client.HTTPConnection, http.client.HTTPResponse]:
+        self, index: int, path: str, request: Message, timeout_seconds: float, silence_seconds: float | None, delivery: Delivery
+    ) -> tuple[http.client.HTTPConnection, http.client.HTTPResponse]:
+        """Return once a header with status 200 has arrived. silence_seconds is the timeout of a stream's body, and otherwise None."""
         body, headers = encode_json(request).encode(), {"Content-Type": "application/json"}
-        timeout_seconds = max(0.001, min(timeout_seconds, _MAX_SERVER_TIMEOUT_SECONDS))
-        if is_stream:
+        timeout_seconds = max(_MIN_TIMEOUT_SECONDS, min(timeout_seconds, _MAX_SERVER_TIMEOUT_SECONDS))
+        if silence_seconds is not None:
             headers["Connection"] = "close"
         else:
             headers["Connect-Timeout-Ms"] = str(round(timeout_seconds * 1000))
@@ -122,19 +158,21 @@ class Transport:
             if not (token.isascii() and token.isprintable()):
                 raise ValueError("token has a line break, or another character that is not printable ASCII")
             headers["Authorization"] = "Bearer " + token
-        index = self._server_index
         connection = self._acquire_connection(index, timeout_seconds)
         with self._close_on_error(index, connection):
-            connection.sock.settimeout(timeout_seconds + _RESPONSE_MARGIN_SECONDS)
+            connected_socket = connection.sock  # the response to a stream takes it from connection
+            connected_socket.settimeout(timeout_seconds + _RESPONSE_MARGIN_SECONDS)
             delivery.is_in_flight = True
             connection.request("POST", f"{self._urls[index].path.rstrip('/')}/v1/{path}", body, headers)
             response = connection.getresponse()
             if response.status == http.HTTPStatus.OK:
-                return index, connection, response
+                if silence_seconds is not None and not response.isclosed():
+                    connected_socket.settimeout(silence_seconds)
+                return connection, response
             error = _parse_error_response(response.status, response.read())
         self._idle_connections[index].append((os.getpid(), connection))
         if error.is_transient:
-            self._leave_server(index)
+            self.leave_server(index, is_silent=False)
         raise error
 
     def _take_idle_connection(self, index: int) -> http.client.HTTPConnection | None:
@@ -159,9 +197,9 @@ class Transport:
         url, timeout_seconds = self._urls[index], min(timeout_seconds, _CONNECT_TIMEOUT_SECONDS)
         connection: http.client.HTTPConnection
         if url.scheme == "https":
-            connection = http.client.HTTPSConnection(url.netloc, timeout=timeout_seconds, context=self._ssl_context)
+            connection = TLSConnection(url.netloc, timeout=timeout_seconds, context=self._ssl_context)
         else:
-            connection = http.client.HTTPConnection(url.netloc, timeout=timeout_seconds)
+            connection = Connection(url.netloc, timeout=timeout_seconds)
         try:
             with self._close_on_error(index, connection):
                 connection.connect()
@@ -178,18 +216,8 @@ class Transport:
             connection.close()
             if not is_connection_error(cause):
                 raise
-            self._leave_server(index)
+            self.leave_server(index, is_silent=isinstance(cause, TimeoutError))
             raise NoResponseError("unavailable", f"no complete response from {self._urls[index].geturl()}: {cause!r}") from cause
-
-    def _leave_server(self, index: int) -> None:
-        if self._server_index == index:  # concurrent failures of one server advance once
-            self._server_index = (index + 1) % len(self._urls)
-
-
-def is_connection_error(error: BaseException) -> bool:
-    """Report whether error is that of a failed connection, or of a truncated response."""
-    is_possible = isinstance(error, OSError | http.client.HTTPException | json.JSONDecodeError | UnicodeDecodeError)
-    return is_possible and not is_from_signal_handler(error)
 
 
 def _is_readable(connection: socket.socket) -> bool:

@@ -7,9 +7,10 @@ import time
 from collections.abc import Generator
 from dataclasses import dataclass
 
+from .connections import is_connection_error
 from .errors import QGraphError, parse_error
 from .objects import Message, Object, Totals, decode_object, decode_totals
-from .transport import Backoff, Transport, is_connection_error
+from .transport import Backoff, Transport
 
 _SILENCE_SECONDS = 25  # servers send a heartbeat every 10 s
 
@@ -31,26 +32,30 @@ class Frame:
 
 
 def generate_frames(transport: Transport, request: Message, timeout_seconds: float) -> Generator[Frame, None, None]:
-    backoff = None
+    backoff, silent_count = None, 0
     while True:
         has_frame = False
         try:
             with contextlib.closing(_read_stream(transport, request)) as frames:
                 for frame in frames:
-                    backoff, has_frame = None, True
+                    backoff, silent_count, has_frame = None, 0, True
                     yield frame
         except QGraphError as error:
             # A stream ends with a denial when its token expires. The next one has the current token, or reports a lasting denial.
             if not (error.is_transient or (has_frame and error.code == "permission_denied")):
                 raise
+            # A silent server can use up all of timeout_seconds, so that starts again until every server could have been tried.
+            if isinstance(error.__cause__, TimeoutError) and (silent_count := silent_count + 1) < transport.server_count:
+                backoff = None
             backoff = backoff or Backoff(time.monotonic() + timeout_seconds)
             backoff.wait_or_raise(error)
 
 
 def _read_stream(transport: Transport, request: Message) -> Generator[Frame, None, None]:
     """Yield the frames of one stream. Return if a forked process resumes this, because the stream belongs to its parent."""
-    process_id = os.getpid()
-    with transport.open_stream("watch", request, _SILENCE_SECONDS) as response:
+    process_id, connection_error = os.getpid(), None
+    server_index, response = transport.open_stream("watch", request, _SILENCE_SECONDS)
+    with response:
         error = QGraphError("unavailable", "the server has ended the watch")
         try:
             for line in response:
@@ -66,9 +71,9 @@ def _read_stream(transport: Transport, request: Message) -> Generator[Frame, Non
         except Exception as cause:
             if not is_connection_error(cause):
                 raise
-            error = QGraphError("unavailable", f"the watch's connection has failed: {cause!r}")
-    transport.select_next_server()
-    raise error
+            error, connection_error = QGraphError("unavailable", f"the watch's connection has failed: {cause!r}"), cause
+    transport.leave_server(server_index, is_silent=isinstance(connection_error, TimeoutError))
+    raise error from connection_error
 
 
 def _decode_frame(message: Message) -> Frame:

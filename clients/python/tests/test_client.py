@@ -17,6 +17,7 @@ import unittest
 import warnings
 from concurrent.futures import Future, ThreadPoolExecutor
 from decimal import Decimal
+from multiprocessing.pool import ThreadPool
 from unittest import mock
 from urllib.parse import urlsplit
 
@@ -353,6 +354,15 @@ class ClientTest(unittest.TestCase):
         self.client.send_request("consumers/create", {"name": "deferring", "prefixes": [self.key]})
         self.put_json(self.key, 1)
         wrappers = lambda _: map(print, []), lambda _: Future(), lambda _: [run_coroutine(1), run_coroutine(2)]
+        pool, is_finished, failed, succeeded = self.enterContext(ThreadPool(1)), threading.Event(), Future(), Future()
+        self.addCleanup(is_finished.set)
+        failed.set_exception(OSError())
+        succeeded.set_result(1)
+        wrappers += lambda _: {Future(): 1}, lambda _: {"a": [{run_coroutine(1)}]}, lambda _: [failed]
+        wrappers += (lambda _: pool.apply_async(is_finished.wait),)
+        cycle = [succeeded]
+        cycle.append(cycle)
+        self.assertIs(self.client.update(lambda _: cycle), cycle)
         for function in run_coroutine, run_async_generator, run_generator, *wrappers:
             self.assertRaises(TypeError, self.client.update, lambda tx, function=function: (tx.delete(self.key), function(tx))[1])
             stop = threading.Event()
