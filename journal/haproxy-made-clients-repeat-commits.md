@@ -18,7 +18,7 @@ the first request of an HTTP/1.1 connection. A maintainer describes this as inte
 | Refuse commits without a key | Not tried. It breaks documented programs. |
 | An inner frontend, with one HTTP/1.1 connection per write | Chosen. It answers 502, which the outer one passes on. |
 
-The inner connection is an abstract Unix socket that is named after the configuration's path, so two proxies on one host do not share it. Reads and watches bypass it.
+The inner connection is a Unix socket ([at first an abstract one](haproxy-reload-refused-commits.md)) that is named after the configuration's path, so two proxies on one host do not share it. Reads and watches bypass it.
 
 The first version took 7.6 ms per commit instead of 1.6, because HAProxy gives the first request of a connection a new one to its server. So writes have a backend with `http-reuse always`. It is separate, so that they
 share no connection with a slow reader of a stream.

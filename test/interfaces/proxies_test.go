@@ -1,17 +1,25 @@
 package interfaces
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"maps"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"os/exec"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
 	qgraphv1 "github.com/dalmoor-freight/qgraph/api/v1"
+	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // listProtocolClients returns a client of url for each protocol, by name.
@@ -99,4 +107,108 @@ func TestProxyPassesALargeFailureDetail(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The supplied limits are divided by 1,000. Clients open connections until HAProxy accepts no more.
+func TestHAProxyCommitsAtItsConnectionLimit(t *testing.T) {
+	const clientLimit = 8
+	local := startSecureCluster(t)
+	url := local.startProxy(t, "haproxy", local.GetURL(0), "maxconn 9000", "maxconn 9", "maxconn 8000", fmt.Sprint("maxconn ", clientLimit))
+	var client qgraphv1.GraphServiceClient
+	for range clientLimit {
+		client = qgraphv1.NewGraphServiceClient(local.newHTTPClient(t, true), url)
+		_, err := client.Get(t.Context(), new(qgraphv1.GetRequest))
+		requireNoError(t, err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	if _, err := qgraphv1.NewGraphServiceClient(local.newHTTPClient(t, true), url).Get(ctx, new(qgraphv1.GetRequest)); err == nil {
+		t.Errorf("HAProxy has accepted connection %d, expected it to wait", clientLimit+1)
+	}
+	for range 3 {
+		_, err := client.Commit(t.Context(), &qgraphv1.CommitRequest{Operations: []*qgraphv1.Operation{buildOperation(step{Kind: "put", Key: "a"})}})
+		requireNoError(t, err)
+	}
+}
+
+// readHAProxyInfo returns what the process that has bound statsPath reports about itself, or "" if none answers.
+func readHAProxyInfo(statsPath string) string {
+	connection, err := net.Dial("unix", statsPath)
+	if err != nil {
+		return ""
+	}
+	defer connection.Close()
+	_, _ = io.WriteString(connection, "show info\n") // after an error the output is empty
+	output, _ := io.ReadAll(connection)
+	return string(output)
+}
+
+func TestHAProxyFinishesACommitDuringAReload(t *testing.T) {
+	local := startSecureCluster(t)
+	server := local.startRelay(t)
+	url, oldProcess := local.startProxyProcess(t, "haproxy", server.URL, "\nglobal\n", "\nglobal\nstats socket \"unix@${.FILE}.info\"\n")
+	client := qgraphv1.NewGraphServiceClient(local.newHTTPClient(t, true), url)
+	path := oldProcess.Args[len(oldProcess.Args)-1]
+	hasArrived, hasReloaded, commitErrors := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	server.setInterceptor(func(writer http.ResponseWriter, request *http.Request, forward http.Handler) {
+		server.setInterceptor(nil)
+		close(hasArrived)
+		select {
+		case <-hasReloaded:
+			forward.ServeHTTP(writer, request)
+		case <-t.Context().Done():
+		}
+	})
+	go func() {
+		_, err := client.Commit(t.Context(), &qgraphv1.CommitRequest{Operations: []*qgraphv1.Operation{buildOperation(step{Kind: "put", Key: "a"})}})
+		commitErrors <- err
+	}()
+	select {
+	case <-hasArrived:
+	case err := <-commitErrors:
+		t.Fatalf("the commit has ended with %v before it reached the server", err)
+	}
+	newProcess := exec.CommandContext(t.Context(), "haproxy", "-db", "-f", path, "-sf", fmt.Sprint(oldProcess.Process.Pid))
+	requireNoError(t, newProcess.Start())
+	t.Cleanup(func() { _ = newProcess.Wait() }) // the end of t.Context has killed it
+	pidLine := fmt.Sprintf("\nPid: %d\n", newProcess.Process.Pid)
+	for deadline := time.Now().Add(30 * time.Second); !strings.Contains(readHAProxyInfo(path+".info"), pidLine); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the new HAProxy process has not started within 30 s")
+		}
+	}
+	close(hasReloaded)
+	requireNoError(t, <-commitErrors)
+}
+
+// The relay acts as a TCP load balancer whose server dies after the commit. Browsers repeat the request as curl does.
+func TestCommitFromCurlAppliesOnceIfItsReusedConnectionCloses(t *testing.T) {
+	clustertest.RequireProgram(t, "curl", "--version")
+	local := startSecureCluster(t)
+	server := local.startRelay(t)
+	client := qgraphv1.NewGraphServiceClient(local.newHTTPClient(t, true), local.GetURL(0))
+	countAdds := func(key, idempotencyKey string) int64 {
+		_, err := client.Commit(t.Context(), &qgraphv1.CommitRequest{Operations: []*qgraphv1.Operation{buildOperation(step{Kind: "put", Key: key})}})
+		requireNoError(t, err)
+		server.setInterceptor(func(writer http.ResponseWriter, request *http.Request, forward http.Handler) {
+			server.setInterceptor(nil)
+			dieDuringResponse(writer, request, forward, -1)
+		})
+		options := []string{"--silent", "--show-error", "--http1.1", "--noproxy", "*", "--cacert", local.GetIssuer().GetTrustPath()}
+		body := fmt.Sprintf(`{"idempotencyKey": %q, "operations": [{"add": {"key": %q, "counter": "n", "delta": 1}}]}`, idempotencyKey, key)
+		arguments := slices.Concat(options, []string{server.URL + "/healthz", "--next"}, options, []string{server.URL + "/v1/commit", "--data", body})
+		output, err := exec.CommandContext(t.Context(), "curl", arguments...).CombinedOutput()
+		t.Logf("curl: %v: %s", err, output)
+		read, err := client.Get(t.Context(), &qgraphv1.GetRequest{Counters: []*qgraphv1.CounterName{{Key: key, Counter: "n"}}})
+		requireNoError(t, err)
+		return read.Counters[0].Value
+	}
+	if count := countAdds("with-key", "key"); count != 1 {
+		t.Fatalf("with an idempotency key the commit has applied %d times, expected once", count)
+	}
+	var violation error
+	if count := countAdds("without-key", ""); count > 1 {
+		violation = fmt.Errorf("without an idempotency key the commit has applied %d times, expected once", count)
+	}
+	knownbug.ExpectFailure(t, violation)
 }

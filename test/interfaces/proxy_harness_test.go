@@ -108,7 +108,14 @@ func (c secureCluster) startRelay(t *testing.T) *relay {
 }
 
 // startProxy runs program with its configuration in deploy/, whose three servers are all at serverURL. It returns its URL.
-func (c secureCluster) startProxy(t *testing.T, program, serverURL string) string {
+// replacements are further pairs of old and new text.
+func (c secureCluster) startProxy(t *testing.T, program, serverURL string, replacements ...string) string {
+	proxyURL, _ := c.startProxyProcess(t, program, serverURL, replacements...)
+	return proxyURL
+}
+
+// startProxyProcess is startProxy, and also returns the running command.
+func (c secureCluster) startProxyProcess(t *testing.T, program, serverURL string, replacements ...string) (string, *exec.Cmd) {
 	clustertest.RequireProgram(t, program, "-v")
 	port, reservation, err := devcluster.ReservePorts(1)
 	requireNoError(t, err)
@@ -124,7 +131,7 @@ func (c secureCluster) startProxy(t *testing.T, program, serverURL string) strin
 		"s1.example.com:7401", server, "s2.example.com:7401", server, "s3.example.com:7401", server,
 		"qgraph.example.com", "localhost", " :443 ", " "+address+" ", " 443 ", " "+address+" ", "/var/log/nginx", directory,
 		"/etc/qgraph/proxy.pem", filepath.Join(c.certificateDirectory, "server-s1.pem"), "/etc/qgraph", c.certificateDirectory,
-	).Replace(string(supplied))
+	).Replace(strings.NewReplacer(replacements...).Replace(string(supplied)))
 	path := filepath.Join(directory, name)
 	command := exec.CommandContext(t.Context(), program, "-db", "-f", path)
 	if program == "nginx" {
@@ -147,7 +154,7 @@ func (c secureCluster) startProxy(t *testing.T, program, serverURL string) strin
 		connection, err := net.Dial("tcp", address)
 		if err == nil {
 			requireNoError(t, connection.Close())
-			return "https://" + address
+			return "https://" + address, command
 		} else if time.Now().After(deadline) {
 			t.Fatal(err)
 		}
