@@ -14,7 +14,7 @@ A page's version digested its objects, but the answer also says where the next p
 The version of a full page also covers `nextAfter` or the cursor, and a scan's condition reads one object ahead, as the scan does. A change of that object makes the server retry, but fails no condition.
 
 A page that is not full keeps its version, for which the old check was exact. So during a rolling upgrade only conditions on full pages fail between an old and a new server, and none of those holds wrongly. A new
-prefix for all versions would have failed every page. Two old servers still have the bug between them.
+prefix for all versions would have failed every page. Two old servers still have the bug between them. [Most queries](upgrade-failed-conditions-on-full-pages.md) no longer fail.
 
 Counts and sums are compared by value. A traversal's objects, absent ones included, determine it, its truncation too.
 

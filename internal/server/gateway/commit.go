@@ -29,7 +29,7 @@ func (s service) Commit(ctx context.Context, request *qgraphv1.CommitRequest) (*
 	}
 	err := s.runTransaction(ctx, options, func(ctx context.Context, tx *txn.Tx, versions epoch) error {
 		failure = new(qgraphv1.Failure)
-		if err := checkConditions(tx, versions, request.Conditions, failure); err != nil {
+		if err := s.checkConditions(tx, versions, request.Conditions, failure); err != nil {
 			return err
 		}
 		return applyOperations(ctx, tx, request.Operations, failure)
@@ -41,7 +41,7 @@ func (s service) Commit(ctx context.Context, request *qgraphv1.CommitRequest) (*
 }
 
 // checkConditions records the conditions that do not hold in failure, and then returns errConditionFailed.
-func checkConditions(tx *txn.Tx, versions epoch, conditions []*qgraphv1.Condition, failure *qgraphv1.Failure) error {
+func (s service) checkConditions(tx *txn.Tx, versions epoch, conditions []*qgraphv1.Condition, failure *qgraphv1.Failure) error {
 	var keys []string
 	var counters []txn.CounterName
 	for _, condition := range conditions {
@@ -63,7 +63,7 @@ func checkConditions(tx *txn.Tx, versions epoch, conditions []*qgraphv1.Conditio
 		if testsBody(condition) {
 			object, objects = objects[0], objects[1:]
 		}
-		if holds, err := evaluateCondition(tx, versions, condition, object); err != nil {
+		if holds, err := s.evaluateCondition(tx, versions, condition, object); err != nil {
 			return fmt.Errorf("%w (conditions[%d])", err, index)
 		} else if !holds {
 			recordFailedCondition(failure, versions, index, object)
@@ -86,7 +86,7 @@ func testsBody(condition *qgraphv1.Condition) bool {
 	return condition.Test != nil && condition.GetCounter() == nil && condition.GetScan() == nil && condition.GetQuery() == nil
 }
 
-func evaluateCondition(tx *txn.Tx, versions epoch, condition *qgraphv1.Condition, object txn.Object) (holds bool, err error) {
+func (s service) evaluateCondition(tx *txn.Tx, versions epoch, condition *qgraphv1.Condition, object txn.Object) (holds bool, err error) {
 	switch test := condition.Test.(type) {
 	case *qgraphv1.Condition_Version:
 		return versions.formatVersion(object) == test.Version, nil
@@ -99,7 +99,7 @@ func evaluateCondition(tx *txn.Tx, versions epoch, condition *qgraphv1.Condition
 		page, err := scanPage(tx, versions, test.Scan.GetRequest())
 		return page.version == test.Scan.GetVersion(), err
 	case *qgraphv1.Condition_Query:
-		return evaluateQueryCondition(tx, versions, test.Query)
+		return s.evaluateQueryCondition(tx, versions, test.Query)
 	}
 	return false, fmt.Errorf("%w: the condition has none of version, exists, counter, scan and query", txn.ErrInvalid)
 }

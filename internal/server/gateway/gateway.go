@@ -37,6 +37,8 @@ type Backend interface {
 	DialLocal(ctx context.Context, principal *auth.Principal) (*transport.Conn, *wire.Welcome, error)
 	// CollectStatus asks every server of the cluster for its status.
 	CollectStatus(ctx context.Context) (*status.Report, error)
+	// GetLayout returns the latest layout, or nil while the server has no cluster.
+	GetLayout() *wire.Layout
 	// GetName returns the name of this server.
 	GetName() string
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/structpb"
 
 	qgraphv1 "github.com/dalmoor-freight/qgraph/api/v1"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
 
@@ -18,7 +19,8 @@ func (s service) Query(ctx context.Context, request *qgraphv1.QueryRequest) (*qg
 	return runView(ctx, s, request.Background, func(tx *txn.Tx, versions epoch) (*qgraphv1.QueryResponse, error) {
 		page, err := queryPage(tx, request)
 		return &qgraphv1.QueryResponse{
-			Keys: page.Keys, Objects: versions.convertObjects(page.Objects...), Cursor: page.Cursor, Version: versions.digestQuery(page),
+			Keys: page.Keys, Objects: versions.convertObjects(page.Objects...), Cursor: page.Cursor,
+			Version: versions.digestQuery(request, page, s.backend.GetLayout()),
 		}, err
 	})
 }
@@ -73,19 +75,22 @@ func countResults(tx *txn.Tx, request *qgraphv1.QueryRequest) (uint64, error) {
 }
 
 // digestQuery returns a version that covers the keys of page, the versions of its objects, and its cursor.
-func (e epoch) digestQuery(page txn.Page) string {
+// Below cluster version 4 it omits a cursor that follows from the rest, so that it agrees with a server that omits every cursor.
+func (e epoch) digestQuery(request *qgraphv1.QueryRequest, page txn.Page, layout *wire.Layout) string {
 	objects := page.Objects
 	for _, key := range page.Keys[len(objects):] {
 		objects = append(objects, txn.Object{Key: key})
 	}
-	return e.digestPage(objects, page.Cursor != "", page.Cursor)
+	// Every full page has a cursor, which is its last entry. Only an entry of an index depends on its object's content.
+	isCursorImplied := !request.GetKeysOnly() || request.GetIndex() == ""
+	return e.digestPage(objects, page.Cursor != "" && (layout.HasVersion(wire.Version4) || !isCursorImplied), page.Cursor)
 }
 
-func evaluateQueryCondition(tx *txn.Tx, versions epoch, condition *qgraphv1.QueryCondition) (holds bool, err error) {
+func (s service) evaluateQueryCondition(tx *txn.Tx, versions epoch, condition *qgraphv1.QueryCondition) (holds bool, err error) {
 	switch expected := condition.GetExpected().(type) {
 	case *qgraphv1.QueryCondition_Version:
 		page, err := queryPage(tx, condition.Request)
-		return versions.digestQuery(page) == expected.Version, err
+		return versions.digestQuery(condition.Request, page, s.backend.GetLayout()) == expected.Version, err
 	case *qgraphv1.QueryCondition_Count:
 		count, err := countResults(tx, condition.Request)
 		return count == expected.Count, err

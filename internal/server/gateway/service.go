@@ -181,14 +181,14 @@ func scanPage(tx *txn.Tx, versions epoch, request *qgraphv1.ScanRequest) (page s
 	return page, err
 }
 
-// digestPage returns a version that covers the keys and versions of a page and, if it is full, where the next one starts.
-// A server whose digest omits that position agrees only about pages that are not full, which have none.
-func (e epoch) digestPage(objects []txn.Object, isFull bool, nextPosition string) string {
+// digestPage returns a version that covers the keys and versions of a page and, if coversNextPosition, where the next one starts.
+// Only without that position does it equal the version from a server of cluster version 3.
+func (e epoch) digestPage(objects []txn.Object, coversNextPosition bool, nextPosition string) string {
 	var encoded []byte
 	for _, object := range objects {
 		encoded = binary.AppendUvarint(append(binary.AppendUvarint(encoded, uint64(len(object.Key))), object.Key...), object.Version())
 	}
-	if isFull {
+	if coversNextPosition {
 		encoded = append(append(encoded, 0), nextPosition...) // no key has the length 0
 	}
 	digest := sha256.Sum256(encoded)
