@@ -1,17 +1,22 @@
 import { QGraphError } from "./errors.js";
 
-/** Throws if result shows that the parameter `name` is a generator function, whose call runs none of its code. */
-export function refuseGenerator(name: string, result: unknown): void {
-  const tag = (result as { [Symbol.toStringTag]?: unknown } | null | undefined)?.[Symbol.toStringTag];
-  if (tag === "Generator" || tag === "AsyncGenerator") {
-    throw new QGraphError("invalid", `${name} has returned a generator, expected a function that finishes its work`);
-  }
+function listElements(value: object): Iterable<unknown> {
+  if (Array.isArray(value) || value instanceof Set) return value;
+  if (value instanceof Map) return [...value.keys(), ...value.values()];
+  const prototype: unknown = Object.getPrototypeOf(value);
+  return prototype === Object.prototype || prototype === null ? Object.values(value) : [];
 }
 
-/** Throws if the awaited result of the parameter `name` shows that it has left work undone. */
+/** Throws if the awaited result of the parameter `name`, or a value in its nested containers, shows that it has left work undone. */
 export function requireCompletion(name: string, result: unknown): void {
-  refuseGenerator(name, result);
-  if (Array.isArray(result) && result.some((element) => element instanceof Promise)) {
-    throw new QGraphError("invalid", `${name} has returned an array of promises; await them with Promise.all`);
+  if (typeof result !== "object" || result === null) return;
+  const values = new Set<object>([result]);
+  for (const value of values) {
+    const tag = (value as { [Symbol.toStringTag]?: unknown })[Symbol.toStringTag];
+    if (tag === "Generator" || tag === "AsyncGenerator") {
+      throw new QGraphError("invalid", `${name} has returned a generator, expected a function that finishes its work`);
+    }
+    if (tag === "Promise") throw new QGraphError("invalid", `${name} has returned a result that contains promises; await them with Promise.all`);
+    for (const element of listElements(value)) if (typeof element === "object" && element !== null) values.add(element);
   }
 }

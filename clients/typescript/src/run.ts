@@ -1,4 +1,4 @@
-import { refuseGenerator } from "./completion.js";
+import { requireCompletion } from "./completion.js";
 import { TransactionHandle } from "./handle.js";
 import { limits } from "./keyspace.js";
 import type { ReadSet } from "./reads.js";
@@ -46,7 +46,7 @@ export class Run {
     const startMs = requester.callGapStartMs - requester.totalCallMs;
     try {
       const result = await this.#scope.execute(() => requester.deadline.race(Promise.resolve(body(new TransactionHandle(this, this.#scope)))));
-      if (!this.isReadOnly) refuseGenerator("body", result);
+      if (!this.isReadOnly) requireCompletion("body", result);
       return result;
     } finally {
       const endMs = performance.now();

@@ -1,5 +1,6 @@
 import { AsyncContext } from "#async_context";
 import { drainMicrotasks } from "#microtasks";
+import { requireCompletion } from "./completion.js";
 import { QGraphError } from "./errors.js";
 import { WriteSet } from "./writeset.js";
 
@@ -147,6 +148,7 @@ export class Scope {
     this.#hasAsyncCall = this.#hasOpenChild = true;
     try {
       const result = await child.execute(() => currentNest.run(child, () => body(child)));
+      if (!this.#run.isReadOnly) requireCompletion("the body of nest", result);
       child.writes.mergeIntoParent();
       return result;
     } catch (error) {

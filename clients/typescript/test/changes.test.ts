@@ -128,8 +128,18 @@ test("a function that defers its work commits and acknowledges nothing", async (
   await client.changes.createConsumer("deferring", { prefixes: ["deferred/"] });
   await client.update((tx) => tx.put("deferred/1", ""));
   const generators = [function* () {}, async function* () {}];
-  for (const body of generators) await assert.rejects(client.update(body as never), { code: "invalid", message: /generator/ });
-  for (const handle of [...generators, (batch: unknown[]) => batch.map(async () => {})]) {
+  const promise = Promise.resolve();
+  const containers = [[promise], [[promise]], new Set([promise]), new Map([["a", promise]]), { a: [promise] }];
+  const deferringFunctions = [...generators, ...containers.map((container) => () => container)] as (() => unknown)[];
+  for (const body of deferringFunctions) {
+    const expected = { code: "invalid", message: /has returned a (generator|result that contains promises)/ };
+    await assert.rejects(client.update((tx) => (tx.delete("deferred/1"), body())), expected);
+    await assert.rejects(client.update((tx) => (tx.delete("deferred/1"), tx.nest(body).then(() => {}))), expected);
+  }
+  const cycle: unknown[] = [];
+  cycle.push(cycle);
+  assert.equal(await client.update(async (tx) => (await tx.get("deferred/1"), cycle)), cycle);
+  for (const handle of deferringFunctions) {
     const signal = AbortSignal.timeout(60_000);
     await assert.rejects(client.changes.consume("deferring", handle as never, { signal }), { code: "invalid", message: /handle has returned/ });
   }
