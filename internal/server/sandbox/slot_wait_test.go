@@ -1,0 +1,114 @@
+package sandbox
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/server/callworker"
+	"github.com/dalmoor-freight/qgraph/internal/testing/bubble"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
+)
+
+// emptyServer leads one shard without objects, and accepts every request. It uses the clock of package synctest.
+type emptyServer struct {
+	txn.Runtime
+	sessionServer txn.SessionServer
+	startedAt     time.Time
+}
+
+func (s *emptyServer) GetSessionServer(context.Context) (*txn.SessionServer, error) {
+	return &s.sessionServer, nil
+}
+
+func (*emptyServer) Call(context.Context, *wire.Request, txn.CallOptions) (*wire.Response, bool, error) {
+	return new(wire.Response), true, nil
+}
+
+func (*emptyServer) WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, timeout)
+}
+
+func (*emptyServer) GetRemainingTime(ctx context.Context) (time.Duration, bool) {
+	deadline, hasDeadline := ctx.Deadline()
+	return time.Until(deadline), hasDeadline
+}
+
+func (*emptyServer) Sleep(ctx context.Context, duration time.Duration, wake <-chan struct{}) error {
+	select {
+	case <-time.After(duration):
+	case <-wake:
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+func (s *emptyServer) GetMonotonicTime() time.Duration               { return time.Since(s.startedAt) }
+func (*emptyServer) PostAcknowledgement(*wire.Acknowledge)           {}
+func (*emptyServer) GetClusterTime() uint64                          { return 1 }
+func (*emptyServer) DrawRandom() uint64                              { return 1 }
+func (*emptyServer) FindVotedVersion(uint32, uint64) uint64          { return 0 }
+func (*emptyServer) InspectCall(uint32, wire.AttemptID) (bool, bool) { return true, false }
+
+func (*emptyServer) ReadConcurrently(uint32, string, uint64, uint64, *buffer.Arena, *wire.Item) bool {
+	return false
+}
+
+// unreleasedFunction has no reference to its module, which the tests share.
+type unreleasedFunction struct{ *Function }
+
+func (unreleasedFunction) Release() {}
+
+// callBehindOtherRuns passes request to a callworker.Worker, whose function has no free run slot for busyTime.
+func callBehindOtherRuns(t *testing.T, request *wire.CallRequest, busyTime time.Duration) (failure *wire.Failure, latency time.Duration) {
+	module, err := loadSampleModule()
+	requireNoError(t, err)
+	bubble.Run(t, func(t *testing.T) {
+		function, slotCount := newFunction(module, "add"), int64(0)
+		for function.runSlots.TryAcquire(1) {
+			slotCount++
+		}
+		defer time.AfterFunc(busyTime, func() { function.runSlots.Release(slotCount) }).Stop()
+		server := &emptyServer{sessionServer: txn.SessionServer{ShardCount: 1, Cache: txn.NewCache(1 << 20)}, startedAt: time.Now()}
+		worker := callworker.New(callworker.Config{
+			Runtime: server, Replicas: server, ShardCount: 1,
+			AcquireFunction: func(context.Context, *wire.CallRequest) (callworker.Function, error) {
+				return unreleasedFunction{function}, nil
+			},
+			StartTask: func(task func(context.Context)) { go task(t.Context()) },
+			Submit:    func(_ *wire.Request, done func(*wire.Response)) { go done(new(wire.Response)) },
+		})
+		responses := make(chan *wire.Response, 1)
+		worker.StartCall(request, func(response *wire.Response) { responses <- response })
+		failure, latency = (<-responses).Failure, server.GetMonotonicTime()
+	})
+	return failure, latency
+}
+
+func TestCallThatWaitsForARunSlotIsRefusedWithinItsQueueDelay(t *testing.T) {
+	request := &wire.CallRequest{Name: "add", Key: "{tag}", TimeoutMs: 5000, MaxQueueDelayMs: 100}
+	if failure, _ := callBehindOtherRuns(t, request, 20*time.Millisecond); failure != nil {
+		t.Fatalf("a call with a short wait got %v, expected its result", failure)
+	}
+	var violation error
+	if failure, latency := callBehindOtherRuns(t, request, time.Minute); failure.GetCode() != wire.Code_CODE_OVERLOADED || latency > time.Second {
+		violation = fmt.Errorf("the call got %v after %v, expected CODE_OVERLOADED after %v", failure, latency, request.GetMaxQueueDelay())
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+func TestCallThatOnlyWaitsForARunSlotIsNotTooLarge(t *testing.T) {
+	request := &wire.CallRequest{Name: "add", Key: "{tag}", TimeoutMs: 100_000}
+	if failure, _ := callBehindOtherRuns(t, request, time.Second); failure != nil {
+		t.Fatalf("a call with a short wait got %v, expected its result", failure)
+	}
+	var violation error
+	if failure, latency := callBehindOtherRuns(t, request, 2*wire.MaxCallTime); failure.GetCode() == wire.Code_CODE_TOO_LARGE {
+		violation = fmt.Errorf("the call got %v after %v, expected its result or an error that permits a retry", failure, latency)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
