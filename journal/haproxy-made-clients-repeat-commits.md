@@ -32,10 +32,18 @@ Three alternating runs on a shared machine, median gRPC commit:
 | 10 bytes | 1.3, 2.8, 1.5 ms | 1.5, 1.6, 2.0 ms |
 | 12 MB | 201, 263, 529 ms | 330, 296, 373 ms |
 
+The median HTTP/1.1 commit over TLS, through the file of 65449ab and the current one, to the same three servers. Three alternating runs, on three cores of a shared machine:
+
+| | 65449ab | current |
+|---|---|---|
+| 10 bytes | 1.35, 1.24, 1.44 ms | 1.43, 1.50, 1.52 ms |
+| 500 kB | 7.0, 7.5, 6.8 ms | 6.2, 7.1, 6.9 ms |
+
 With the old file, curl and Chromium each repeated a commit over HTTP/2 and HTTP/1.1, and reported 200. With the new one, and with nginx, each got 502. A death just after the response's header repeated 16 of 150 gRPC
 commits with the old file, and none of 1,200 with the new.
 
-No configuration covers a browser or curl whose connection to the proxy itself breaks. That needs an idempotency key, as the documents say.
+No configuration covers a browser or curl whose connection to the proxy itself breaks. That needs an idempotency key, as the documents say. A server cannot tell the repeat from a second request with the same bytes, such as another `add`.
+`TestCommitFromCurlAppliesOnceIfItsReusedConnectionCloses` shows it with curl, and is expected to fail.
 
 ## Test
 
