@@ -4,7 +4,7 @@
 - **Symptom.** North was lost, and south was promoted and lost. North returned without a fence, and `cluster promote --accept-loss` there changed nothing. When south returned, it fenced north, whose later commits were lost.
 - **Cause.** The command took a cluster that serves for one that an earlier run had promoted.
 - **Fix.** It always takes a new term, so south yields. North's consumers may have run in the south, so they are expired.
-- **Repetitions.** A repeated command must neither expire consumers that were just reset, nor replace the report of its loss. It does both only if the cluster has a consumer `standby-ID`, and deletes those afterwards. Their names also give the IDs whose clients may move here.
-- **What remains.** If that consumer has been deleted, or the successor was a restore, the term still wins. But no consumer is expired, and the successor's running clients need a restart.
-- **Cost.** `--accept-loss` on a healthy primary with a standby expires its consumers. North may not know south's addresses, so `status` warns until south's own fence brings them, or `standby forget`.
-- **Test.** `TestPromotionOfAReturnedPrimaryWinsBeforeItsFenceArrives`.
+- **What failed.** A first version spared the consumers of a cluster without a consumer `standby-ID`, which it took for a repeated command. A second model-run test lost three sites in turn, and a consumer missed its loss. No local state tells the two apart, and a restart does not either, because a partition needs none. So every such command expires them.
+- **Clients.** The names of the consumers `standby-ID` give the clusters whose clients may move here. Without any, the report of the last loss stays, and the running clients of an unknown successor need a restart.
+- **Cost.** A repeated `--accept-loss`, or one on a healthy primary, expires the consumers. North may not know south's addresses, so `status` warns until south's own fence brings them, or `standby forget`.
+- **Tests.** `TestPromotionOfAReturnedPrimaryWinsBeforeItsFenceArrives` and `TestReturnedClusterWithoutAStandbyExpiresItsConsumers`.

@@ -14,6 +14,7 @@ A fence makes the promotion of a drill's copy dangerous:
 | A server of the copy asks, with the credentials and the path of a fence | Chosen. It follows the source's successors, because the sites may have switched since the backup. |
 
 - **The same kind.** The promoted standby of a drill's copy inherited the copy's ancestors, and so took over production's clients. A copy no longer passes them on.
-- **What remains.** A copy that is promoted while production is unreachable fences that later: it cannot be told from a recovery. A backup of an earlier release has no addresses, so its source gets no fence; the command says so, and `status` warns until `standby forget`.
+- **What a second model-run test found.** With the source down, the check missed its former primary, which served again. A backup now names that too.
+- **What remains.** A primary does not know the addresses of a standby that has never replaced it, so the check finds that one only through the source. A copy that is promoted while production is unreachable fences that later: it cannot be told from a recovery. A backup of an earlier release has no addresses, so its source gets no fence; the command says so, and `status` warns until `standby forget`.
 - **Cost.** A promotion waits up to 2 s for each silent cluster in a chain of successors. After a recovery, `status` warns until the source is fenced or forgotten.
 - **Tests.** `rival_test.go` in `test/standby`, `TestSelectCluster`, and `standby.test.ts`.

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
 	"github.com/dalmoor-freight/qgraph/internal/client/status"
@@ -107,11 +108,60 @@ func TestPromotionOfAReturnedPrimaryWinsBeforeItsFenceArrives(t *testing.T) {
 	expectText(t, north.expectSuccess("cluster", "promote", "--accept-loss"), "it lacks the transactions")
 	north.expectFailure("reset it", "changes", "--consumer=billing", "--exec=cat")
 	north.expectSuccess("changes", "consumer", "reset", "billing", "--after=latest")
-	north.expectSuccess("cluster", "promote", "--accept-loss")
 	waitUntil(t, func() error { return putObject(newStepContext(t), client, "key", "in the north") })
 	expectText(t, north.expectSuccess("changes", "--consumer=billing", "--exec=cat"), "in the north")
 	south.forEachServer(south.Restart)
 	south.waitUntilFenced()
 	north.waitUntilFencesAreConfirmed()
 	north.expectValue("key", "in the north")
+}
+
+func TestReturnedClusterWithoutAStandbyExpiresItsConsumers(t *testing.T) {
+	north, south, follower := startPair(t)
+	follower.kill()
+	south.expectSuccess("cluster", "promote", "--accept-loss")
+	south.waitUntilFencesAreConfirmed()
+	south.expectSuccess("changes", "consumer", "create", "billing")
+	south.forEachServer(south.Kill)
+	north.expectSuccess("cluster", "promote", "--accept-loss")
+	north.forEachServer(north.Kill)
+	south.forEachServer(south.Restart)
+	requireNoError(t, south.WaitUntilReady(newStepContext(t)))
+	expectText(t, south.expectSuccess("cluster", "promote", "--accept-loss"), "after cursor")
+	south.expectFailure("reset it", "changes", "--consumer=billing", "--exec=cat")
+}
+
+func TestStandbyOfAReplacedPrimaryLagsAndFencesTheSuccessor(t *testing.T) {
+	north, south, _ := startPair(t)
+	east := north.startStandby()
+	south.expectSuccess("cluster", "promote", "--accept-loss")
+	south.expectSuccess("put", "key", "in the south")
+	acknowledgedAt := time.Now()
+	east.waitForRole("a replaced primary", func(role status.ClusterRole) bool {
+		return role.Standby != nil && strings.Contains(role.Standby.Error, "has replaced the primary")
+	})
+	waitUntil(t, func() error {
+		layout, err := status.Caller{}.FetchLayout(newStepContext(t), east.GetAddresses()...)
+		if err == nil && len(layout.ClusterRole.Pairing.Primary.Unfenced) == 0 {
+			return fmt.Errorf("the pairing %v lacks the successor", layout.ClusterRole.Pairing)
+		}
+		return err
+	})
+	north.forEachServer(north.Kill)
+	east.expectSuccess("cluster", "promote", "--accept-loss")
+	role := east.waitForRole("a primary", func(role status.ClusterRole) bool { return role.Former != nil })
+	if role.Former.CurrentAt.After(acknowledgedAt) {
+		t.Errorf("the loss starts at %v, but a commit that was acknowledged at %v is lost", role.Former.CurrentAt, acknowledgedAt)
+	}
+	south.waitUntilFenced()
+}
+
+func TestRestoreIsNotPromotedBesideTheFormerPrimaryOfItsLostSource(t *testing.T) {
+	north, south, _ := startPair(t)
+	south.expectSuccess("cluster", "promote")
+	north.waitUntilCurrent()
+	restored := south.startCopy()
+	south.forEachServer(south.Kill)
+	north.expectSuccess("cluster", "promote", "--accept-loss")
+	restored.expectFailure("cluster "+north.fetchClusterID()+" still serves", "cluster", "promote")
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // promoteAgain gives a cluster that is or was a primary a new term, so that it wins against every earlier promotion, even if that has not
-// fenced it yet (R3). If it has a successor or a standby, it first expires the consumers, which may have processed transactions there.
+// fenced it yet (R3). It first expires the consumers, which may have processed transactions of a successor that it has never heard of.
 func promoteAgain(ctx context.Context, target *Cluster, layout *wire.Layout, options PromotionOptions) (*wire.Layout, error) {
 	var standbyIDs []uint64
 	var expired []*wire.Consumer
@@ -20,8 +20,7 @@ func promoteAgain(ctx context.Context, target *Cluster, layout *wire.Layout, opt
 		if role.GetChangeCount() != layout.ClusterRole.GetChangeCount() {
 			return errRoleOutdated
 		}
-		expired = nil
-		if standbyIDs, err = readStandbyIDs(tx); err == nil && (layout.IsFenced() || len(standbyIDs) > 0) {
+		if standbyIDs, err = readStandbyIDs(tx); err == nil {
 			expired, err = expireOwnConsumers(tx)
 		}
 		return err
@@ -30,7 +29,7 @@ func promoteAgain(ctx context.Context, target *Cluster, layout *wire.Layout, opt
 		return nil, err
 	}
 	target.reportExpiredConsumers(options.Report, expired)
-	promoted, err := checkServing(target.changeRole(ctx, layout, func(change *wire.ClusterRoleChange) {
+	return checkServing(target.changeRole(ctx, layout, func(change *wire.ClusterRoleChange) {
 		term := layout.ComputeNextTerm(0, options.StartedAt)
 		if former := selectReplacedCluster(layout, standbyIDs); former != nil {
 			layout.MakePrimary(change.Role, term, &wire.Succession{Former: former})
@@ -38,17 +37,9 @@ func promoteAgain(ctx context.Context, target *Cluster, layout *wire.Layout, opt
 			change.Role.Term, change.Role.IsPaused = term, false
 		}
 	}))
-	if err != nil {
-		return nil, err
-	}
-	// A follower stores its consumer again. After a failure, a repeated command only expires the other consumers once more.
-	for _, id := range standbyIDs {
-		_ = target.getFeed().DeleteConsumer(ctx, formatConsumerName(id))
-	}
-	return promoted, nil
 }
 
-// readStandbyIDs returns the clusters that have followed this one since its last promotion.
+// readStandbyIDs returns the clusters that have followed this one since it was last a standby.
 func readStandbyIDs(tx *txn.Tx) (ids []uint64, _ error) {
 	table, err := readConsumerTable(tx, keyspace.ConsumerTableKey)
 	for _, consumer := range table.GetConsumers() {
@@ -61,15 +52,21 @@ func readStandbyIDs(tx *txn.Tx) (ids []uint64, _ error) {
 }
 
 // selectReplacedCluster returns the successor of the cluster of layout. If that is not fenced, it returns one of standbyIDs, with the
-// others and the cluster's ancestors as its own, so that their clients move. It returns nil if there is none.
+// others and the cluster's ancestors as its own, so that their clients move. The primary before a planned switch counts as a standby.
+// It returns nil if there is none, so that a repeated command keeps the cursor of its loss.
 func selectReplacedCluster(layout *wire.Layout, standbyIDs []uint64) *wire.RemoteCluster {
 	if layout.IsFenced() {
 		return layout.Fence
-	} else if len(standbyIDs) == 0 {
+	}
+	last := layout.ClusterRole.GetSuccession()
+	if last.GetFirstCursor() != "" {
+		standbyIDs = append(standbyIDs, last.Former.Id)
+	}
+	if len(standbyIDs) == 0 {
 		return nil
 	}
 	replaced := &wire.RemoteCluster{Id: standbyIDs[0]}
-	if known := layout.ClusterRole.GetSuccession().GetFormer(); slices.Contains(standbyIDs, known.GetId()) {
+	if known := last.GetFormer(); slices.Contains(standbyIDs, known.GetId()) {
 		replaced = &wire.RemoteCluster{Id: known.Id, Addresses: known.Addresses, FaultTolerance: known.FaultTolerance}
 	}
 	ids := slices.Concat(standbyIDs, layout.DescribeAsRemote().AncestorIds)

@@ -22,6 +22,9 @@ type progressTracker struct {
 
 	mutex    sync.Mutex
 	progress *wire.StandbyProgress
+	// Unless replacementError is empty, another cluster has replaced the primary, and may have committed since replacedAtMs.
+	replacementError string
+	replacedAtMs     int64
 }
 
 func newProgressTracker(stored *wire.StandbyProgress) *progressTracker {
@@ -41,7 +44,15 @@ func (t *progressTracker) update(edit func(*wire.StandbyProgress)) {
 func (t *progressTracker) get() *wire.StandbyProgress {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.progress.CloneVT()
+	progress := t.progress.CloneVT()
+	if t.replacementError != "" {
+		progress.Error, progress.CurrentAtMs = t.replacementError, min(progress.CurrentAtMs, t.replacedAtMs)
+	}
+	return progress
+}
+
+func (t *progressTracker) setReplacement(message string, replacedAtMs int64) {
+	t.update(func(*wire.StandbyProgress) { t.replacementError, t.replacedAtMs = message, replacedAtMs })
 }
 
 // storeRepeatedly returns an error once this process is no longer the owner.

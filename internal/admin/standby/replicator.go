@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -251,6 +252,8 @@ func (r *replicator) updatePairing(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	successors := slices.DeleteFunc(primaryLayout.ListSuccessors(), func(successor *wire.RemoteCluster) bool { return successor.Id == r.store.ID })
+	r.reportSuccessors(successors)
 	if primaryLayout.IsStandby() || primaryLayout.IsRestoring() {
 		return fmt.Errorf("cluster %016x is no primary: %s", r.primary.ID, primaryLayout.DescribeRefusal())
 	}
@@ -258,7 +261,21 @@ func (r *replicator) updatePairing(ctx context.Context) error {
 	if last := primaryLayout.ClusterRole.GetSuccession(); last.GetFirstCursor() != "" && last.FirstCursor == r.store.pairing.FirstCursor {
 		r.progress.update(func(p *wire.StandbyProgress) { p.CurrentAtMs = cmp.Or(p.CurrentAtMs, last.CurrentAtMs) })
 	}
-	return r.store.storePrimary(ctx, layout, primaryLayout.DescribeAsRemote())
+	primary := primaryLayout.DescribeAsRemote()
+	primary.Unfenced = append(primary.Unfenced, successors...)
+	return r.store.storePrimary(ctx, layout, primary)
+}
+
+// reportSuccessors lets the lag grow from the first promotion of successors, although the standby still has all of its primary's feed.
+func (r *replicator) reportSuccessors(successors []*wire.RemoteCluster) {
+	if len(successors) == 0 {
+		r.progress.setReplacement("", 0)
+		return
+	}
+	compareTerms := func(first, second *wire.RemoteCluster) int { return cmp.Compare(first.Term, second.Term) }
+	latest := slices.MaxFunc(successors, compareTerms)
+	r.progress.setReplacement(fmt.Sprintf("cluster %016x has replaced the primary, and the standby gets none of its commits; %s seeds it from there",
+		latest.Id, r.store.formatSeedCommand(latest)), int64(slices.MinFunc(successors, compareTerms).Term))
 }
 
 // storePrimary replaces Pairing.Primary of the standby with layout, unless that has a higher term than primary.

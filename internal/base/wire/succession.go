@@ -30,9 +30,13 @@ func (l *Layout) DescribeAsRemote() *RemoteCluster {
 	return remote
 }
 
-// DescribeAsSource is DescribeAsRemote for a backup. A promoted restore of a copy's backup replaces that copy's source too.
+// DescribeAsSource is DescribeAsRemote for a backup. A promoted restore also replaces the former primary, which may have been promoted
+// again by then, and the source of a copy.
 func (l *Layout) DescribeAsSource() *RemoteCluster {
 	remote := l.DescribeAsRemote()
+	if last := l.ClusterRole.GetSuccession(); last.GetIsFenced() && len(last.Former.GetAddresses()) > 0 {
+		remote.Unfenced = append(remote.Unfenced, last.Former.cloneWithoutLists())
+	}
 	if source := l.Restore.GetSource(); source != nil {
 		remote.Unfenced = slices.Concat(remote.Unfenced, []*RemoteCluster{source.cloneWithoutLists()}, source.Unfenced)
 	}
