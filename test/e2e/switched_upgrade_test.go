@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -126,7 +127,9 @@ func TestRollingUpgradeOfSwitchedClustersRaisesTheirCursors(t *testing.T) {
 	}
 
 	north.upgradeServers(newBinary)
-	expectReleaseFailure(t, "upgrade it to the servers' release", "cluster", "promote", north.servers.formatAddressFlag())
+	expectReleaseFailure(t, "upgrade it to the servers' release", "backup", filepath.Join(t.TempDir(), "backup"), south.servers.formatAddressFlag())
+	// It gets that refusal too if the standby is current. Otherwise it first fails to parse the standby's cursor.
+	expectReleaseFailure(t, "cursor", "cluster", "promote", north.servers.formatAddressFlag())
 	checkWrite(south)
 	expectSuccess(t, "cluster", "promote", north.servers.formatAddressFlag())
 	checkWrite(north)
