@@ -9,7 +9,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -233,16 +232,11 @@ func TestRunbookRepairsDamagedObjects(t *testing.T) {
 	putObject(t, client, key, `{"name":"damaged"}`)
 	waitForArchive("damaged")
 
-	runbook, err := os.ReadFile("../../docs/runbook.md")
-	requireNoError(t, err)
-	commands := regexp.MustCompile("(?s)### Repair damaged objects.*?```sh\n(.*?)```").FindStringSubmatch(string(runbook))[1]
-	runRepair := func(time string) ([]byte, error) {
-		commands := strings.NewReplacer("2027-03-01T14:03:20Z", time, "s3://backups/fleet", location, `"pricing"`, `"-"`).Replace(commands)
-		shell := exec.CommandContext(newStepContext(t), "sh", "-ec", `qgraph() { "$0" "$@"; }`+"\n"+commands, clustertest.BuildBinary(t))
-		shell.Dir, shell.Env = t.TempDir(), append(os.Environ(), "QGRAPH_ADDRESS="+local.GetAddresses()[0])
-		return shell.CombinedOutput()
+	runRepair := func(time string) (string, error) {
+		replacer := strings.NewReplacer("2027-03-01T14:03:20Z", time, "s3://backups/fleet", location, `"pricing"`, `"-"`)
+		return runRecipe(t, replacer.Replace(readRecipe(t, "runbook.md", "Repair damaged objects")), t.TempDir(), "QGRAPH_ADDRESS="+local.GetAddresses()[0])
 	}
-	if output, err := runRepair(timeBeforeFeed); err == nil || !strings.Contains(string(output), "does not reach back") {
+	if output, err := runRepair(timeBeforeFeed); err == nil || !strings.Contains(output, "does not reach back") {
 		t.Fatalf("for a time before the feed's first change, the runbook's commands returned %v:\n%s", err, output)
 	}
 	if output, err := runRepair(damageTime); err != nil {
