@@ -17,5 +17,4 @@ not from a move.
 
 **Cost.** The consumer's name changes with the archive's path or endpoint.
 
-**Test.** `TestCopyOfAnArchiveHasItsOwnConsumer`. `TestDirectoriesWithOneAbsolutePathHaveSeparateConsumers` now requires one consumer per archive
-after a change of the path, where it required the same name.
+**Test.** `TestCopyOfAnArchiveHasItsOwnConsumer`. This fix had [a bug of its own](orphan-consumer-of-overlapping-writers.md).

@@ -12,3 +12,6 @@ Making it a general field would have deleted the objects of users whose data has
 **Cost.** Such data needs `--type exists=boolean`.
 
 **Test.** `TestExistsFieldIsNoDataUnlessItHasAType`.
+
+**Missed at first,** and found by a model-run test: `{"key":K,"exists":false,"version":3}` became a value. It is now refused like other
+objects with a version (`TestPrintedChangesAndVersionsDoNotBecomeValues`).

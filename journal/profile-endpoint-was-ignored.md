@@ -15,3 +15,6 @@ Honouring the profile was rejected: the upgrade would silently move a running ba
 **Cost.** Such a profile needs `?endpoint=`, even if its `endpoint_url` is for another service.
 
 **Tests.** `TestProfileWithAnEndpointIsRefused` sends no request. `TestWebIdentityIsSentToTheConfiguredEndpoint` can reach only its mock.
+
+**Missed at first,** and found by a model-run test: `AWS_DEFAULT_PROFILE`, which AWS's command line also reads. It now selects the profile for
+the check and for the credentials, unless `AWS_PROFILE` is set. `TestDefaultProfileVariableSelectsTheProfile` sends no request.

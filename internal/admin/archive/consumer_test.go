@@ -1,10 +1,15 @@
 package archive
 
 import (
+	"context"
+	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/admin/objectstore"
 	"github.com/dalmoor-freight/qgraph/internal/base/feedcursor"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
@@ -59,18 +64,52 @@ func TestDirectoriesWithOneAbsolutePathHaveSeparateConsumers(t *testing.T) {
 		directory := t.TempDir()
 		requireNoError(t, os.Symlink(directory, path))
 		name := startWriter(t, connected, openArchive(t, path)).GetConsumerName()
-		if other := startWriter(t, connected, openArchive(t, path)).GetConsumerName(); other != name {
-			t.Errorf("a restart has changed the consumer from %s to %s", name, other)
+		if other := startWriter(t, connected, openArchive(t, directory)).GetConsumerName(); other != name {
+			t.Errorf("one archive has the consumers %s and %s", name, other)
 		}
 		names[name] = true
-		moved := startWriter(t, connected, openArchive(t, directory))
-		if consumers, err := moved.feed.ListConsumers(t.Context()); err != nil || len(consumers) != len(names) {
-			t.Errorf("%d archives have the consumers %v, with the error %v", len(names), consumers, err)
-		}
 		requireNoError(t, os.Remove(path))
 	}
 	if len(names) != 2 {
 		t.Errorf("two directories have the consumers %v", names)
+	}
+}
+
+// otherMountPoint is a directory as another machine names it.
+type otherMountPoint struct{ objectstore.Store }
+
+func (otherMountPoint) ResolveLocation() (string, error) { return "/mnt/other", nil }
+
+func TestOverlappingWritersAtTwoLocationsLeaveOneConsumer(t *testing.T) {
+	connected, a := startSmallCluster(t), openArchive(t, t.TempDir())
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	var second *Writer
+	first := &Writer{Archive: a, Session: connected, FullInterval: time.Hour, Report: func(message string) {
+		if strings.Contains(message, "shows the lag") { // at the end of the start, on this goroutine
+			second = startWriter(t, connected, &Archive{Store: otherMountPoint{a.Store}})
+		} else if strings.Contains(message, "wrote a full backup") {
+			stop()
+		}
+	}}
+	requireNoError(t, first.Run(ctx))
+	if consumers, err := second.feed.ListConsumers(t.Context()); err != nil || len(consumers) != 1 || consumers[0].Name != second.GetConsumerName() {
+		t.Errorf("got %v and the consumers %v, expected only %s", err, consumers, second.GetConsumerName())
+	}
+}
+
+// A session follows its cluster to a promoted copy, which has another ID.
+func TestWriterEndsOnceItsSessionReachesAnotherCluster(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	w, other := &Writer{Archive: openArchive(t, filepath.Join(t.TempDir(), "new")), Session: startSmallCluster(t), FullInterval: time.Hour}, newDirectoryWriter(t).Session
+	w.Report = func(message string) {
+		if strings.Contains(message, "shows the lag") { // before the tasks start
+			w.Session, w.feed.Runtime = other, other
+		}
+	}
+	if err := w.Run(ctx); !errors.Is(err, errOtherCluster) || ctx.Err() != nil {
+		t.Errorf("Run returned %v with the context's error %v, expected a refusal of the cluster before the timeout", err, ctx.Err())
 	}
 }
 

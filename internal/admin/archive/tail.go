@@ -12,7 +12,8 @@ import (
 const pollInterval = 250 * time.Millisecond
 
 // runTail follows the feed until stop is closed, and then archives every commit until that moment. It gives up when ctx ends.
-func (w *Writer) runTail(ctx context.Context, stop <-chan struct{}) {
+// If the session reaches another cluster, it archives what it has read, and returns an errOtherCluster.
+func (w *Writer) runTail(ctx context.Context, stop <-chan struct{}) (clusterErr error) {
 	tail := w.newCopier(w.coverage.get().position)
 	advanceUntil := func(isDone func() bool) bool {
 		for hasMore, startedAt := true, time.Now(); !isDone(); {
@@ -21,9 +22,11 @@ func (w *Writer) runTail(ctx context.Context, stop <-chan struct{}) {
 			}
 			startedAt = time.Now()
 			if !w.repeatUntilSuccess(ctx, "archive changes", maxRetryDelay, func() (err error) {
-				hasMore, err = w.advanceTail(ctx, tail)
+				if hasMore, err = w.advanceTail(ctx, tail); errors.Is(err, errOtherCluster) {
+					clusterErr, err = err, tail.writePending(ctx)
+				}
 				return err
-			}) {
+			}) || clusterErr != nil {
 				return false
 			}
 		}
@@ -35,7 +38,7 @@ func (w *Writer) runTail(ctx context.Context, stop <-chan struct{}) {
 		return err
 	}
 	if !advanceUntil(func() bool { return isClosed(stop) }) || !w.repeatUntilSuccess(ctx, "reach the end of the change feed", maxRetryDelay, takeEnd) {
-		return
+		return clusterErr
 	}
 	// The consumer's commit causes a marker after end, which lets --as-of select every time until the stop.
 	sendSignal(w.publishRequests)
@@ -46,6 +49,7 @@ func (w *Writer) runTail(ctx context.Context, stop <-chan struct{}) {
 	if tail.position < end.cursor && w.repeatUntilSuccess(ctx, "archive changes", maxRetryDelay, func() error { return tail.writePending(ctx) }) {
 		w.coverage.update(func(c *coverage) { c.position = tail.position })
 	}
+	return clusterErr
 }
 
 // advanceTail copies one round.

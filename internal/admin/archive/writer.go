@@ -60,7 +60,8 @@ type Writer struct {
 	fullRequests, publishRequests chan struct{}
 }
 
-// Run returns nil once ctx has ended and the commits until then are archived. After its start, it repeats what fails.
+// Run returns nil once ctx has ended and the commits until then are archived. After its start, it repeats what fails,
+// unless its session has moved to another cluster.
 func (w *Writer) Run(ctx context.Context) error {
 	lastFull, err := w.start(ctx)
 	if err != nil {
@@ -69,6 +70,8 @@ func (w *Writer) Run(ctx context.Context) error {
 	stopCtx, cancelStop := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancelStop()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(stopTimeout, cancelStop) })()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	var tasks, publisher sync.WaitGroup
 	tasks.Go(func() { lastFull = w.writeFullBackups(ctx, lastFull) })
 	tasks.Go(func() { w.repeatCheck(ctx, w.checkEarlierStates) })
@@ -78,11 +81,19 @@ func (w *Writer) Run(ctx context.Context) error {
 	})
 	tasksDone := make(chan struct{})
 	publisher.Go(func() { w.runPublisher(stopCtx, tasksDone) })
-	w.runTail(stopCtx, ctx.Done())
+	clusterErr := w.runTail(stopCtx, ctx.Done())
+	if clusterErr != nil {
+		cancel()
+		cancelStop()
+	}
 	isArchived := stopCtx.Err() == nil
 	tasks.Wait()
 	close(tasksDone)
 	publisher.Wait()
+	if clusterErr != nil {
+		return clusterErr
+	}
+	w.deleteSupersededConsumer(stopCtx)
 	if !isArchived {
 		return fmt.Errorf("the last commits were not archived within %v; the next run continues with them", stopTimeout)
 	}
@@ -181,10 +192,12 @@ func (w *Writer) enableFeed(ctx context.Context, layout *wire.Layout) error {
 	return nil
 }
 
+var errOtherCluster = errors.New("choose another directory or prefix")
+
 // checkSameCluster precedes every file, because a session follows its cluster to a promoted copy.
 func checkSameCluster(archived, connected uint64) error {
 	if archived != connected {
-		return fmt.Errorf("the archive belongs to cluster %016x, and this is cluster %016x; choose another directory or prefix", archived, connected)
+		return fmt.Errorf("the archive belongs to cluster %016x, and this is cluster %016x; %w", archived, connected, errOtherCluster)
 	}
 	return nil
 }

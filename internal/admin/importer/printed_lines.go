@@ -25,7 +25,7 @@ func isPrintedMember(name string) bool {
 func isPrintedLine(object gjson.Result) bool {
 	switch value := object.Get("value"); {
 	case !value.Exists():
-		return object.Get("deleted").Type == gjson.True || object.Get("adds").IsObject()
+		return object.Get("deleted").Type == gjson.True || object.Get("exists").IsBool() && object.Get("version").Exists() || object.Get("adds").IsObject()
 	case value.Type == gjson.String:
 		return object.Get("refs").IsArray()
 	default:

@@ -18,6 +18,7 @@ func TestPrintedChangesAndVersionsDoNotBecomeValues(t *testing.T) {
 	expectRows(t, put, Options{IgnoredFields: []string{"previous", "version"}}, "a=new")
 	expectRows(t, `{"key":"a","deleted":true}`, Options{Types: []string{"deleted=json"}}, `a={"deleted":true}`)
 	expectRows(t, `{"key":"a","deleted":true,"name":"b"}`, Options{}, `a={"deleted":true,"name":"b"}`)
+	expectRows(t, `{"key":"a","exists":false,"version":3}`, Options{}, "line 1: ...would become part of the value...")
 	expectRows(t, `{"key":"a","version":2}`, Options{}, `a={"version":2}`)
 }
 

@@ -25,6 +25,13 @@ func (d *directoryStore) getPath(name string) string {
 	return filepath.Join(d.path, filepath.FromSlash(name))
 }
 
+func (d *directoryStore) ResolveLocation() (string, error) {
+	if err := os.MkdirAll(d.path, 0o700); err != nil {
+		return "", err
+	}
+	return filepath.EvalSymlinks(d.GetLocation())
+}
+
 func (d *directoryStore) GetLocation() string {
 	if absolute, err := filepath.Abs(d.path); err == nil {
 		return absolute

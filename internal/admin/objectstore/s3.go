@@ -57,6 +57,8 @@ func openS3(location *url.URL) (Store, error) {
 
 func (s s3Store) getKey(name string) string { return path.Join(s.prefix, name) }
 
+func (s s3Store) ResolveLocation() (string, error) { return s.GetLocation(), nil }
+
 func (s s3Store) GetLocation() string {
 	return path.Join(s.client.EndpointURL().Host, s.bucket, s.prefix)
 }

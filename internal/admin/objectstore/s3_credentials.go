@@ -23,7 +23,7 @@ type credentialChain struct {
 
 // newCredentials returns credentials that are retrieved again when they expire. A file with static keys is read for each request.
 func newCredentials(endpoint *url.URL) *credentials.Credentials {
-	providers := []credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}
+	providers := []credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{Profile: getProfileName()}}
 	// Without these variables the provider asks the instance metadata service, whose credentials only Amazon accepts.
 	hasRole := os.Getenv("AWS_WEB_IDENTITY_TOKEN_FILE")+os.Getenv("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI")+os.Getenv("AWS_CONTAINER_CREDENTIALS_FULL_URI") != ""
 	if hasRole || s3utils.IsAmazonEndpoint(*endpoint) {

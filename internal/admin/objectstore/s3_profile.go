@@ -11,10 +11,14 @@ import (
 
 const amazonEndpoint = "https://s3.amazonaws.com"
 
+func getProfileName() string {
+	return cmp.Or(os.Getenv("AWS_PROFILE"), os.Getenv("AWS_DEFAULT_PROFILE"), "default")
+}
+
 // checkNoProfileEndpoint fails if AWS's own tools may not use amazonEndpoint with the current profile.
 func checkNoProfileEndpoint() error {
 	const remedy = "name the archive's service in its URL, with ?endpoint=URL or ?endpoint=" + amazonEndpoint
-	profile := cmp.Or(os.Getenv("AWS_PROFILE"), "default")
+	profile := getProfileName()
 	homeDirectory, _ := os.UserHomeDir() // without one, only the variables name files
 	var paths []any
 	for _, file := range []struct{ variable, name string }{{"AWS_CONFIG_FILE", "config"}, {"AWS_SHARED_CREDENTIALS_FILE", "credentials"}} {

@@ -42,6 +42,23 @@ func TestProfileWithAnEndpointIsRefused(t *testing.T) {
 	}
 }
 
+// Neither Open nor the credentials of a file contact anything.
+func TestDefaultProfileVariableSelectsTheProfile(t *testing.T) {
+	clearEnvironment(t)
+	path := filepath.Join(t.TempDir(), "credentials")
+	const content = "[default]\naws_access_key_id = other\naws_secret_access_key = test\n" +
+		"[own]\naws_access_key_id = own\naws_secret_access_key = test\nendpoint_url = http://127.0.0.1:1\n"
+	requireNoError(t, os.WriteFile(path, []byte(content), 0o600))
+	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", path)
+	t.Setenv("AWS_DEFAULT_PROFILE", "own")
+	if _, err := Open("s3://backups/fleet"); err == nil || !strings.Contains(err.Error(), "http://127.0.0.1:1") {
+		t.Errorf("Open returned %v, expected a refusal of the profile's endpoint", err)
+	}
+	if value, err := newCredentials(&url.URL{}).GetWithContext(nil); err != nil || value.AccessKeyID != "own" {
+		t.Errorf("got the access key %q and the error %v, expected that of the profile own", value.AccessKeyID, err)
+	}
+}
+
 func TestWebIdentityIsSentToTheConfiguredEndpoint(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
 		_, _ = fmt.Fprint(response, `<AssumeRoleWithWebIdentityResponse xmlns="https://sts.amazonaws.com/doc/2011-06-15/"><AssumeRoleWithWebIdentityResult>`+

@@ -26,6 +26,8 @@ type Store interface {
 	DeleteUnfinished(ctx context.Context, directory, substring string, before time.Time) error
 	// GetLocation returns the location with what the environment adds to it: the working directory, or the endpoint.
 	GetLocation() string
+	// ResolveLocation is GetLocation with symbolic links resolved. It creates a missing directory.
+	ResolveLocation() (string, error)
 }
 
 // IsURL reports whether location is not a plain path.
