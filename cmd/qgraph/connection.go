@@ -88,5 +88,5 @@ func (c *connectionFlags) connectSession(ctx context.Context, isMaintenance bool
 	if err != nil {
 		return nil, err
 	}
-	return session.Connect(ctx, session.Config{Addresses: c.addresses, TLS: config, Token: c.token, IsMaintenance: isMaintenance})
+	return session.Connect(ctx, session.Config{Addresses: c.addresses, TLS: config, ReloadTLS: c.loadTLS, Token: c.token, IsMaintenance: isMaintenance})
 }

@@ -310,6 +310,10 @@ func (c *depotCluster) testClaims(t *testing.T) {
 		token := c.provider.issueToken(t, jwt.MapClaims{"depot": step.claim}) // all have one name, and must not share a session
 		waitUntil(t, func() error { return c.checkHTTPRead(t, 0, token, step.expected) })
 	}
+	// The new claim gives the rights of the first step, whose session has only the former claim.
+	expectSuccess(t, c.addAdminFlags("role", "set", "depot", "--group", "dispatch", "--read-range", "truck/: depot = claim(site)")...)
+	token := c.provider.issueToken(t, jwt.MapClaims{"site": "leeds"})
+	waitUntil(t, func() error { return c.checkHTTPRead(t, 0, token, "200 OK") })
 }
 
 // testTransfers swaps the depots of shipments, so Leeds always has the same number. No query may fail because of that.

@@ -27,6 +27,8 @@ type Config struct {
 	TokenSource      func(context.Context) (string, error)
 	CacheBytes       int // 0: no cache
 	DisableDiscovery bool
+	// ReloadTLS, if set, returns the configuration for a new connection. If it fails, the connection uses TLS.
+	ReloadTLS func() (*tls.Config, error)
 	// OnDial is transport.Options.OnDial.
 	OnDial func(*transport.Conn)
 	// ClusterID, unless 0, is the only cluster that the session connects to.

@@ -70,10 +70,16 @@ func (s *Session) runStream(ctx context.Context, opened *stream, c *connpool.Con
 }
 
 func (s *Session) newDialer(ctx context.Context) (transport.Dialer, error) {
+	config := s.config.TLS
+	if s.config.ReloadTLS != nil {
+		if reloaded, err := s.config.ReloadTLS(); err == nil { // a file may be half written, or have been a pipe
+			config = reloaded
+		}
+	}
 	token, err := s.getToken(ctx)
 	return transport.Dialer{
 		Token: token, IsMaintenance: s.config.IsMaintenance,
-		Options: transport.Options{TLS: s.config.TLS, MaxQueueBytes: maxQueueBytes, OnDial: s.config.OnDial},
+		Options: transport.Options{TLS: config, MaxQueueBytes: maxQueueBytes, OnDial: s.config.OnDial},
 	}, err
 }
 

@@ -53,6 +53,14 @@ type Principal struct {
 	signers []string
 	// claims is the payload of that token, from which roles take the values of ranges.
 	claims map[string]any
+	// rangeTemplates has the ranges of the roles from which Rights were derived, before claims were applied.
+	rangeTemplates []string
+}
+
+// FormatSharingKey returns a text that is equal only for principals that may share a connection. It includes rangeTemplates,
+// because the connection keeps its first principal's claims, which may give other rights under other templates.
+func (p *Principal) FormatSharingKey() string {
+	return fmt.Sprintf("%s %q %#v %q", p.Name, p.Groups, p.Rights, p.rangeTemplates)
 }
 
 // CopyWithoutCredential returns the principal without the expiry and the signing key of its credential.

@@ -30,16 +30,16 @@ func (a *Authenticator) NeedsRoles() bool {
 	return a.provider != nil && (source == nil || !source.isCurrent())
 }
 
-// findRights returns the union of the roles that have one of the groups of user.
-func (a *Authenticator) findRights(user *Principal) (rights Rights) {
+// findRights returns the union of the roles that have one of the groups of user, and those roles' ranges as written.
+func (a *Authenticator) findRights(user *Principal) (rights Rights, rangeTemplates []string) {
 	source := a.roles.Load()
 	if source == nil {
-		return rights
+		return rights, nil
 	}
 	for _, role := range source.listRoles() {
 		if slices.ContainsFunc(role.Groups, func(group string) bool { return slices.Contains(user.Groups, group) }) {
 			rights.Read, rights.Write = append(rights.Read, role.Read...), append(rights.Write, role.Write...)
-			rights.Call = append(rights.Call, role.Call...)
+			rights.Call, rangeTemplates = append(rights.Call, role.Call...), append(rangeTemplates, role.Ranges...)
 			for _, text := range role.Ranges {
 				if template, err := ParseRange(text); err != nil {
 					continue // it is from a later release
@@ -50,13 +50,13 @@ func (a *Authenticator) findRights(user *Principal) (rights Rights) {
 			rights.Monitor, rights.Admin = rights.Monitor || role.Monitor, rights.Admin || role.Admin
 		}
 	}
-	return rights
+	return rights, rangeTemplates
 }
 
 // applyRoles returns a copy of a user of the identity provider, with the rights that its groups have now.
 func (a *Authenticator) applyRoles(user Principal) (*Principal, error) {
 	needsRoles := a.NeedsRoles()
-	if user.Rights = a.findRights(&user); user.Equal(Rights{}) {
+	if user.Rights, user.rangeTemplates = a.findRights(&user); user.Equal(Rights{}) {
 		if needsRoles {
 			return nil, errRolesUnavailable
 		}

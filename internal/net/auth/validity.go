@@ -41,7 +41,10 @@ func (a *Authenticator) CheckValidity(principal *Principal) error {
 	if a.provider.hasWithdrawnKey(principal) {
 		return fmt.Errorf("the identity provider has withdrawn the key that signed the token of %q", principal.Name)
 	}
-	if len(principal.Groups) > 0 && !principal.Equal(a.findRights(principal)) {
+	if len(principal.Groups) == 0 {
+		return nil
+	}
+	if rights, _ := a.findRights(principal); !principal.Equal(rights) {
 		return fmt.Errorf("the roles of %q have changed; %w", principal.Name, ErrRolesChanged)
 	}
 	return nil

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"time"
 
@@ -71,7 +70,7 @@ func openSession(ctx context.Context, backend Backend, principal *auth.Principal
 
 // acquire returns the session for principal. The caller passes it to release.
 func (p *sessionPool) acquire(ctx context.Context, principal *auth.Principal) (*pooledSession, error) {
-	key := fmt.Sprintf("%s %q %#v", principal.Name, principal.Groups, principal.Rights)
+	key := principal.FormatSharingKey()
 	if pooled, err := p.findOrAdd(key, nil); pooled != nil || err != nil {
 		return pooled, err
 	}

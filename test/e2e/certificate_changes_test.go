@@ -1,0 +1,79 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/net/auth"
+	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
+)
+
+func TestContinuousBackupFollowsANewAuthority(t *testing.T) {
+	c, location := startSecuredCluster(t), t.TempDir()
+	expectArchivedWrite := func(value string) {
+		waitUntil(t, func() error {
+			_, _, err := runCommand(t, c.buildCommand("put", "key", value)...)
+			return err
+		})
+		waitUntil(t, func() error {
+			if stdout, stderr, _ := runCommand(t, "export", "--archive", location, "--as-of=latest"); !strings.Contains(stdout, value) {
+				return fmt.Errorf("the archive has %q: %s", stdout, stderr)
+			}
+			return nil
+		})
+	}
+	startBackground(t, exec.Command(clustertest.BuildBinary(t), c.buildCommand("backup", "--continuous", location)...))
+	expectArchivedWrite("before")
+
+	for _, server := range c.servers {
+		server.kill()
+	}
+	replacement := auth.Issuer{Directory: t.TempDir()}
+	requireNoError(t, replacement.CreateAuthority())
+	requireNoError(t, replacement.IssueClient("operator", auth.Rights{Admin: true}, time.Hour))
+	copyPEMFile(t, c.issuer.GetTrustPath(), replacement.GetTrustPath())
+	copyPEMFile(t, c.issuer.GetClientPath("operator"), replacement.GetClientPath("operator"))
+	for index, server := range c.servers {
+		name := fmt.Sprint("s", index+1)
+		requireNoError(t, replacement.IssueServer(name, []string{"127.0.0.1"}, time.Hour))
+		copyPEMFile(t, server.caPath, replacement.GetTrustPath())
+		copyPEMFile(t, c.issuer.GetServerPath(name), replacement.GetServerPath(name))
+		copyPEMFile(t, server.httpCertificatePath, replacement.GetServerPath(name))
+		server.start(t)
+	}
+	expectArchivedWrite("afterwards")
+}
+
+// Such a server opens no connection, so its controller changes no layout. Its HTTP port has another certificate here.
+func TestServerWithAnExpiredCertificateIsNotReady(t *testing.T) {
+	const lifetime, reactionTime = 8 * time.Second, 3 * time.Second
+	c := startSecuredCluster(t)
+	requireNoError(t, os.Remove(c.issuer.GetServerPath("s1")))
+	requireNoError(t, c.issuer.IssueServer("s1", []string{"127.0.0.1"}, lifetime))
+	requireNoError(t, c.servers[0].process.Process.Signal(syscall.SIGHUP))
+	waitUntil(t, func() error {
+		conn, err := c.dial(t, 0, c.issueToken(t, "dave"))
+		if err == nil {
+			conn.Close()
+			return errors.New("the certificate has not expired")
+		} else if !strings.Contains(err.Error(), "certificate has expired") {
+			return err
+		}
+		return nil
+	})
+	time.Sleep(reactionTime)
+	var violation error
+	for deadline := time.Now().Add(stepTimeout); violation == nil && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		if c.checkResponse(t, 0, "/healthz", "", "200 OK") == nil {
+			violation = fmt.Errorf("/healthz succeeds %v after the expiry of the server's certificate", reactionTime)
+		}
+	}
+	knownbug.ExpectFailure(t, violation)
+}
