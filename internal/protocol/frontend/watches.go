@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/index"
@@ -62,7 +63,7 @@ func (h *Frontend) answerWatch(s *session, request *wire.Request) (isAnswered bo
 	}
 	detached := new(wire.Query) // the plan must not pin the network buffer
 	wire.MustDecode(wire.Encode(selected), detached)
-	plan, failure := h.catalogs.compileWithCatalog(s, detached)
+	plan, failure := h.compileWatchedRange(s, detached)
 	if needsCurrentCatalog(detached, plan) {
 		if plan == nil || s.confirmedEmptyRanges == 0 {
 			return false
@@ -76,10 +77,21 @@ func (h *Frontend) answerWatch(s *session, request *wire.Request) (isAnswered bo
 	return true
 }
 
+// compileWatchedRange returns no plan with a failure, so that needsCurrentCatalog holds for every refusal by an index's definition.
+func (h *Frontend) compileWatchedRange(s *session, selected *wire.Query) (*query.Plan, *wire.Failure) {
+	plan, failure := h.catalogs.compileWithCatalog(s, selected)
+	if failure == nil && plan.Index != nil && plan.Index.IsPartitionedByValue() && len(plan.Partitions) > 1 {
+		return nil, wire.NewFailure(wire.Code_CODE_INVALID, "index %q is partitioned by %q, so a watched range needs an equal value for that field",
+			plan.Index.Definition.Name, plan.Index.Definition.PartitionBy)
+	}
+	return plan, failure
+}
+
 // fetchWatchedIndex opens no watch, because the client may release it before the catalog arrives.
 func (h *Frontend) fetchWatchedIndex(op *operation, selected *wire.Query) {
-	h.catalogs.compileQuery(op.session, selected, func(plan *query.Plan, failure *wire.Failure) {
-		if failure == nil {
+	h.catalogs.fetchCatalog(op.session, func(response *wire.Response) {
+		plan, failure := h.compileWatchedRange(op.session, selected)
+		if failure = cmp.Or(response.Failure, failure); failure == nil {
 			if needsCurrentCatalog(selected, plan) {
 				op.session.confirmedEmptyRanges++
 			}

@@ -25,6 +25,7 @@ func (l *leader) evaluateCatalogRequest(r *request) {
 	if offered.GetVersion() > l.indexes.loggedCatalog.GetVersion() {
 		l.indexes.loggedCatalog = l.executor.compileCatalog(offered)
 		l.publisher.trackers.RemoveAll() // their ranges are checked again
+		l.publisher.invalidateEntryRanges()
 		l.executor.RunExclusively(func() { l.host.Watches.EndSubscriptionsIf(l.number, l.indexes.isIndexDropped) })
 		l.log.appendEntry(catalogEntry, offered, nil)
 		l.replica.Expedite()

@@ -18,3 +18,8 @@ func (p *changePublisher) subscribeToReads(r *request) {
 func (p *changePublisher) invalidatePrefixes(key string) {
 	p.waitedPrefixes.VisitHashes(key, func(hash uint64) { p.executor.interest.Invalidate(hash, math.MaxUint64) })
 }
+
+// invalidateEntryRanges makes the waits for ranges of indexes validate again.
+func (p *changePublisher) invalidateEntryRanges() {
+	p.executor.interest.Invalidate(waits.CatalogHash, math.MaxUint64)
+}

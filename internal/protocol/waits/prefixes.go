@@ -3,13 +3,18 @@ package waits
 import (
 	"iter"
 	"math/bits"
+	"slices"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/index"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
 // A longer prefix is truncated to maxPrefixBytes, which causes only spurious wake-ups.
 const maxPrefixBytes = 63
+
+// CatalogHash is invalidated by each new catalog of indexes. The drop of an index changes no entry of an empty range.
+const CatalogHash uint64 = 0x636174616c6f6721
 
 // hashPrefix differs from the hash of a key that equals prefix.
 func hashPrefix(prefix string) uint64 { return ^keyspace.HashKey(prefix) }
@@ -44,6 +49,9 @@ func VisitSubscriptions(part *wire.Part, visit func(hash, version uint64)) {
 	}
 	for prefix := range allPrefixes(part) {
 		visit(hashPrefix(prefix), 0)
+	}
+	if slices.ContainsFunc(part.Ranges, func(scanned *wire.RangeRead) bool { return index.IsEntryKey(scanned.Start) }) {
+		visit(CatalogHash, 0)
 	}
 }
 

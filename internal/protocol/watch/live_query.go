@@ -109,10 +109,7 @@ func (h *Hub) openQuery(definition *wire.LiveQuery, plan *query.Plan, filter *Me
 	if filter != nil {
 		name.filterName = filter.Name
 	}
-	if plan != nil && plan.Index != nil && plan.Index.IsPartitionedByValue() && len(plan.Partitions) > 1 {
-		return nil, wire.NewFailure(wire.Code_CODE_INVALID, "index %q is partitioned by %q, so a watched range needs an equal value for that field",
-			plan.Index.Definition.Name, plan.Index.Definition.PartitionBy)
-	} else if plan != nil && plan.Index != nil {
+	if plan != nil && plan.Index != nil {
 		name.indexID, rangeCount = plan.Index.ID, len(plan.Partitions)
 	} else if plan != nil && keyspace.IsMovable(plan.KeyPrefix) {
 		return nil, wire.NewFailure(wire.Code_CODE_INVALID, "a watched range needs an index or a whole {tag}, and its keys share only the prefix %q", plan.KeyPrefix)

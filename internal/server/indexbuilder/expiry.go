@@ -19,6 +19,10 @@ import (
 // A sweep reads up to sweptPagesPerPartition pages of each partition, so that its batches have few shards.
 const sweptPagesPerPartition = keyspace.MaxKeysPerRead / DefaultPageSize
 
+// A shard answers a scan of a dropped index with a retry, until its timeout, unless the scan has a catalog version. A sweep may
+// read such entries, because deleteObjects checks the registry.
+const firstCatalogVersion = 1
+
 // WaitForExpiringIndexes returns the ready indexes that delete their objects, once there is one.
 func (b Builder) WaitForExpiringIndexes(ctx context.Context) (expiring []*index.Index, err error) {
 	_, err = updateRegistry(ctx, b.Engine, func(tx *txn.Tx, registry index.Registry) error {
@@ -40,7 +44,9 @@ func (b Builder) DeleteExpired(ctx context.Context, x *index.Index, now time.Tim
 	s.start, s.end = x.EncodeExpiredRange(now)
 	var scans []*wire.ScanRequest
 	for _, prefix := range x.ListPartitionPrefixes() {
-		scans = append(scans, &wire.ScanRequest{Shard: keyspace.FindShard(prefix, s.ShardCount), Start: prefix + s.start, End: prefix + s.end})
+		scans = append(scans, &wire.ScanRequest{
+			Shard: keyspace.FindShard(prefix, s.ShardCount), Start: prefix + s.start, End: prefix + s.end, CatalogVersion: firstCatalogVersion,
+		})
 	}
 	// The entries that stay after an error may fill the first pages of every sweep, so it goes on while pages have errors.
 	for hasError := true; hasError && len(scans) > 0; {
