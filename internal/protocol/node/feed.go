@@ -62,6 +62,9 @@ func (n *awaitingTransfers) SkipGap(shard uint32) {
 // GetChangeExpiryTime returns the time through which the node knows changes to have expired.
 func (n *Node) GetChangeExpiryTime() committime.Time { return n.changes.GetExpiredTime() }
 
+// GetBufferedChangeBytes returns the size of the changes that wait in memory for a segment.
+func (n *Node) GetBufferedChangeBytes() int { return n.changes.GetBufferedBytes() }
+
 // SetWallTime tells the time of day at the last SetTime. The change feed labels commits with it.
 func (n *Node) SetWallTime(now time.Time) {
 	n.process.WallTimeOffset = time.Duration(now.UnixNano()) - n.process.Now

@@ -1,6 +1,7 @@
 package changelog
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,38 +9,112 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/base/committime"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/storage"
 	"github.com/dalmoor-freight/qgraph/internal/storage/pebblestore"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
-func TestOldCopiesExpireWithoutTheNewOnes(t *testing.T) {
-	openLog := func() *Log {
-		store, err := pebblestore.Open(pebblestore.Options{FS: vfs.NewMem(), Directory: "/store", MemoryBytes: 64 << 20})
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(func() { _ = store.Close() })
-		runAtOnce := func(work func() error, done func()) {
-			if err := work(); err != nil {
-				t.Fatal(err)
-			}
-			done()
-		}
-		l, err := Open(Config{Store: store, RunAsync: runAtOnce, ShardCount: 1, SegmentBytes: 1 << 20, BlockBytes: 1, HandleFlush: func() {}})
-		if err != nil {
-			t.Fatal(err)
-		}
-		return l
+// countingStore counts the bytes that the scans of its snapshots visit.
+type countingStore struct {
+	storage.Store
+	scannedBytes int
+}
+
+type countingSnapshot struct {
+	storage.Snapshot
+	store *countingStore
+}
+
+func (s *countingStore) OpenSnapshot() storage.Snapshot {
+	return countingSnapshot{s.Store.OpenSnapshot(), s}
+}
+
+func (s countingSnapshot) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+	return s.Snapshot.Scan(start, end, func(key, value []byte) bool {
+		s.store.scannedBytes += len(value)
+		return visit(key, value)
+	})
+}
+
+// openLog returns an empty Log on a countingStore, whose reads and writes run at once.
+func openLog(t *testing.T, shardCount, segmentBytes int) *Log {
+	store, err := pebblestore.Open(pebblestore.Options{FS: vfs.NewMem(), Directory: "/store", MemoryBytes: 64 << 20})
+	if err != nil {
+		t.Fatal(err)
 	}
+	t.Cleanup(func() { _ = store.Close() })
+	runAtOnce := func(work func() error, done func()) {
+		if err := work(); err != nil {
+			t.Fatal(err)
+		}
+		done()
+	}
+	l, err := Open(Config{Store: &countingStore{Store: store}, RunAsync: runAtOnce, ShardCount: shardCount, SegmentBytes: segmentBytes, BlockBytes: 1, HandleFlush: func() {}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return l
+}
+
+// copyChanges adds the buffered changes of source to target, and writes them.
+func copyChanges(source *Shard, target *Log) {
+	for _, b := range source.buffered[applied] {
+		target.GetShard(source.number).AddCopies(b.encode(source.number), []*wire.ChangeBlock{{Start: b.start.encode(), Changes: b.changes}})
+	}
+	target.RequestFlush()
+}
+
+// Copies arrive by shard, so each of their segments has a long period of few shards.
+func TestBacklogOfCopiedChangesIsReadInProportionToItsSize(t *testing.T) {
+	const shardCount, changeCount, changeBytes, segmentBytes, pageBytes, maxAmplification = 16, 4096, 1 << 10, 256 << 10, 32 << 10, 5
+	retention := &wire.ChangeRetention{MaxAgeMs: uint64(wire.DefaultRetentionAge.Milliseconds()), MaxBytes: wire.DefaultRetentionBytes}
+	source, original, rebuilt := openLog(t, shardCount, segmentBytes), openLog(t, shardCount, segmentBytes), openLog(t, shardCount, segmentBytes)
+	original.Retention, rebuilt.Retention = retention, retention
+	var lastTime committime.Time
+	for number := range uint32(changeCount) {
+		lastTime = committime.Add(lastTime, time.Millisecond)
+		change := &wire.LoggedChange{CommitTime: lastTime, Writes: []*wire.Write{{Key: "key", Content: make([]byte, changeBytes)}}}
+		source.GetShard(number % shardCount).Append(change)
+		original.GetShard(number % shardCount).Append(change)
+		original.StartWrites()
+	}
+	var shards []uint32
+	for shard := range uint32(shardCount) {
+		shards = append(shards, shard)
+		copyChanges(source.GetShard(shard), rebuilt)
+	}
+	checkReads := func(l *Log) error {
+		readBytes := 0
+		for request := (&wire.ShardChangesRequest{Shards: shards, MaxBytes: pageBytes}); request.After < lastTime; {
+			l.ReadChanges(request, lastTime, func(response *wire.ShardChangesResponse, err error) {
+				if err != nil {
+					t.Fatal(err)
+				}
+				request.After, readBytes = response.Through, readBytes+response.SizeVT()
+			})
+		}
+		if readBytes < changeCount*changeBytes {
+			t.Fatalf("the pages have %d bytes, expected at least %d", readBytes, changeCount*changeBytes)
+		}
+		if scannedBytes := l.Store.(*countingStore).scannedBytes; scannedBytes > maxAmplification*readBytes {
+			return fmt.Errorf("pages of %d bytes have scanned %d, expected at most %d times as many", readBytes, scannedBytes, maxAmplification)
+		}
+		return nil
+	}
+	if err := checkReads(original); err != nil {
+		t.Fatalf("without copies: %v", err)
+	}
+	knownbug.ExpectFailure(t, checkReads(rebuilt))
+}
+
+func TestOldCopiesExpireWithoutTheNewOnes(t *testing.T) {
 	oldTime, newTime := committime.Add(0, time.Second), committime.Add(0, 50*time.Second)
-	source, rebuilt := openLog().GetShard(0), openLog()
+	source, rebuilt := openLog(t, 1, 1<<20).GetShard(0), openLog(t, 1, 1<<20)
 	for _, commitTime := range []uint64{oldTime, newTime} {
 		source.Append(&wire.LoggedChange{CommitTime: commitTime})
 	}
 	rebuilt.Retention = &wire.ChangeRetention{MaxAgeMs: 100_000, MaxBytes: 1 << 30}
-	for _, b := range source.buffered[applied] {
-		rebuilt.GetShard(0).AddCopies(b.encode(0), []*wire.ChangeBlock{{Start: b.start.encode(), Changes: b.changes}})
-	}
-	rebuilt.RequestFlush()
+	copyChanges(source, rebuilt)
 	rebuilt.ExpireThrough(rebuilt.FindExpiryTime(rebuilt.Retention, nil, uint64((120 * time.Second).Microseconds()), nil))
 	rebuilt.StartWrites()
 	if rebuilt.GetExpiredTime() != oldTime || len(rebuilt.segments) != 1 {
