@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/golang-jwt/jwt/v5"
 	"google.golang.org/protobuf/proto"
@@ -17,6 +18,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/session"
+	"github.com/dalmoor-freight/qgraph/internal/net/auth"
 )
 
 // depotCluster has the index "board" of shipments by depot. Its dispatcher may read those of Leeds, and write notes.
@@ -312,6 +314,7 @@ func (c *depotCluster) testClaims(t *testing.T) {
 	}
 	// The new claim gives the rights of the first step, whose session has only the former claim.
 	expectSuccess(t, c.addAdminFlags("role", "set", "depot", "--group", "dispatch", "--read-range", "truck/: depot = claim(site)")...)
+	time.Sleep(2 * auth.RecheckInterval) // until the server has noticed that
 	token := c.provider.issueToken(t, jwt.MapClaims{"site": "leeds"})
 	waitUntil(t, func() error { return c.checkHTTPRead(t, 0, token, "200 OK") })
 }
