@@ -12,6 +12,20 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
+// checkSchedules is checkAfterControl for a bug that a schedule may miss. It returns the first violation of trialCount runs
+// with the trigger, which differ in how long the load runs before the fault.
+func checkSchedules(t *testing.T, trialCount int, check func(hasTrigger bool, loadTime time.Duration) error) error {
+	t.Helper()
+	return checkAfterControl(t, func(hasTrigger bool) error {
+		for trial := 0; ; trial++ {
+			violation := check(hasTrigger, time.Duration(500+7*trial)*time.Millisecond)
+			if violation != nil || !hasTrigger || trial+1 == trialCount {
+				return violation
+			}
+		}
+	})
+}
+
 // loseShardAndCoordinator makes shard 1 lose its majority while server 7 coordinates an attempt on it and on
 // findKey(0). If killsCoordinator, that attempt stays pending. It first lets the earlier updates end, so that none aborts it.
 func (c *depotCluster) loseShardAndCoordinator(killsCoordinator bool) {
@@ -32,14 +46,14 @@ func (c *depotCluster) startUpdatesOfBoth(first, second string, duration time.Du
 
 func TestPendingAttemptDoesNotBlockAnotherHotObject(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, checkAfterControl(t, func(isPending bool) error {
+	knownbug.ExpectFailure(t, checkSchedules(t, 4, func(isPending bool, loadTime time.Duration) error {
 		const duration = 3 * time.Second
 		c := startClusterWithSeparateShards(t, configureMillisecondLatencies)
 		c.addLoadClients(10)
 		locked, other := c.findKey(0), c.findKeyWithPrefix("other", 0)
 		c.streamTimeout = 10 * time.Second
-		c.startUpdatesOfBoth(locked, other, time.Second)
-		c.advance(time.Second)
+		c.startUpdatesOfBoth(locked, other, loadTime)
+		c.advance(loadTime)
 		c.loseShardAndCoordinator(isPending)
 		c.startUpdatesOfBoth(locked, other, duration)
 		c.advance(duration)
@@ -64,14 +78,14 @@ func startClusterWithThreeSeparateShards(t *testing.T) *depotCluster {
 // In the control, the object is not hot when the attempt locks it.
 func TestUpdatesOfAHotObjectFailFastBehindAPendingAttempt(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, checkAfterControl(t, func(isHot bool) error {
+	knownbug.ExpectFailure(t, checkSchedules(t, 4, func(isHot bool, loadTime time.Duration) error {
 		const duration, maxP90 = 2 * time.Second, 300 * time.Millisecond
 		c := startClusterWithSeparateShards(t, configureMillisecondLatencies)
 		c.addLoadClients(10)
 		if c.streamTimeout = 10 * time.Second; isHot {
-			c.startRewrites(c.findKey(0), 200, time.Second)
+			c.startRewrites(c.findKey(0), 200, loadTime)
 		}
-		c.advance(time.Second)
+		c.advance(loadTime)
 		if c.loseShardAndCoordinator(true); isHot {
 			c.startRewrites(c.findKey(0), 200, 3*time.Second)
 		}
@@ -91,15 +105,9 @@ func TestUpdatesOfAHotObjectFailFastBehindAPendingAttempt(t *testing.T) {
 // different hot objects. The leader of shard 0 does not fail.
 func TestPendingBatchLocksNoShardThatSharesNoTransactionWithTheLostOne(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, checkAfterControl(t, func(sharesHotObject bool) (violation error) {
-		trialCount := 3
-		if sharesHotObject { // fewer than half of the failures leave such a batch pending
-			trialCount = 30
-		}
-		for trial := 0; trial < trialCount && violation == nil; trial++ {
-			violation = checkShardBesidePendingBatch(t, sharesHotObject, time.Duration(200+7*trial)*time.Millisecond)
-		}
-		return violation
+	const trialCount = 30 // fewer than half of the failures leave such a batch pending
+	knownbug.ExpectFailure(t, checkSchedules(t, trialCount, func(sharesHotObject bool, loadTime time.Duration) error {
+		return checkShardBesidePendingBatch(t, sharesHotObject, loadTime)
 	}))
 }
 
