@@ -13,12 +13,12 @@ import (
 )
 
 // checkSchedules is checkAfterControl for a bug that a schedule may miss. It returns the first violation of trialCount runs
-// with the trigger, which differ in how long the load runs before the fault.
-func checkSchedules(t *testing.T, trialCount int, check func(hasTrigger bool, loadTime time.Duration) error) error {
+// with the trigger, whose loads start after different idle times, and so get different random numbers.
+func checkSchedules(t *testing.T, trialCount int, check func(hasTrigger bool, idleTime time.Duration) error) error {
 	t.Helper()
 	return checkAfterControl(t, func(hasTrigger bool) error {
 		for trial := 0; ; trial++ {
-			violation := check(hasTrigger, time.Duration(500+7*trial)*time.Millisecond)
+			violation := check(hasTrigger, time.Duration(trial)*37*time.Millisecond)
 			if violation != nil || !hasTrigger || trial+1 == trialCount {
 				return violation
 			}
@@ -46,14 +46,15 @@ func (c *depotCluster) startUpdatesOfBoth(first, second string, duration time.Du
 
 func TestPendingAttemptDoesNotBlockAnotherHotObject(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, checkSchedules(t, 4, func(isPending bool, loadTime time.Duration) error {
+	knownbug.ExpectFailure(t, checkSchedules(t, 4, func(isPending bool, idleTime time.Duration) error {
 		const duration = 3 * time.Second
 		c := startClusterWithSeparateShards(t, configureMillisecondLatencies)
+		c.advance(idleTime)
 		c.addLoadClients(10)
 		locked, other := c.findKey(0), c.findKeyWithPrefix("other", 0)
 		c.streamTimeout = 10 * time.Second
-		c.startUpdatesOfBoth(locked, other, loadTime)
-		c.advance(loadTime)
+		c.startUpdatesOfBoth(locked, other, time.Second)
+		c.advance(time.Second)
 		c.loseShardAndCoordinator(isPending)
 		c.startUpdatesOfBoth(locked, other, duration)
 		c.advance(duration)
@@ -78,14 +79,15 @@ func startClusterWithThreeSeparateShards(t *testing.T) *depotCluster {
 // In the control, the object is not hot when the attempt locks it.
 func TestUpdatesOfAHotObjectFailFastBehindAPendingAttempt(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, checkSchedules(t, 4, func(isHot bool, loadTime time.Duration) error {
+	knownbug.ExpectFailure(t, checkSchedules(t, 4, func(isHot bool, idleTime time.Duration) error {
 		const duration, maxP90 = 2 * time.Second, 300 * time.Millisecond
 		c := startClusterWithSeparateShards(t, configureMillisecondLatencies)
+		c.advance(idleTime)
 		c.addLoadClients(10)
 		if c.streamTimeout = 10 * time.Second; isHot {
-			c.startRewrites(c.findKey(0), 200, loadTime)
+			c.startRewrites(c.findKey(0), 500, time.Second)
 		}
-		c.advance(loadTime)
+		c.advance(time.Second)
 		if c.loseShardAndCoordinator(true); isHot {
 			c.startRewrites(c.findKey(0), 200, 3*time.Second)
 		}
@@ -106,15 +108,16 @@ func TestUpdatesOfAHotObjectFailFastBehindAPendingAttempt(t *testing.T) {
 func TestPendingBatchLocksNoShardThatSharesNoTransactionWithTheLostOne(t *testing.T) {
 	t.Parallel()
 	const trialCount = 30 // fewer than half of the failures leave such a batch pending
-	knownbug.ExpectFailure(t, checkSchedules(t, trialCount, func(sharesHotObject bool, loadTime time.Duration) error {
-		return checkShardBesidePendingBatch(t, sharesHotObject, loadTime)
+	knownbug.ExpectFailure(t, checkSchedules(t, trialCount, func(sharesHotObject bool, idleTime time.Duration) error {
+		return checkShardBesidePendingBatch(t, sharesHotObject, idleTime)
 	}))
 }
 
-// checkShardBesidePendingBatch makes shard 1 and the only server without replicas fail after loadTime.
-func checkShardBesidePendingBatch(t *testing.T, sharesHotObject bool, loadTime time.Duration) error {
+// checkShardBesidePendingBatch makes shard 1 and the only server without replicas fail under load.
+func checkShardBesidePendingBatch(t *testing.T, sharesHotObject bool, idleTime time.Duration) error {
 	const workerCount = 24
 	c := startClusterWithThreeSeparateShards(t)
+	c.advance(idleTime)
 	owner, coordinator := c.addClient(0), c.servers[9]
 	owner.sessionServers = []*server{coordinator}
 	var healthyKeys []string
@@ -132,7 +135,7 @@ func checkShardBesidePendingBatch(t *testing.T, sharesHotObject bool, loadTime t
 			}
 		})
 	}
-	c.advance(loadTime)
+	c.advance(300 * time.Millisecond)
 	c.pauseMajority(time.Hour)
 	c.advance(20 * time.Millisecond)
 	c.killServer(coordinator, false, time.Hour)
