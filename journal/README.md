@@ -34,6 +34,8 @@ Each file records one decision or one bug: the problem, the options with their n
 - [The runs on 120 machines](separate-machines.md)
 - [Every target, met or missed](targets.md)
 - [Where the time goes at the peak](where-the-time-goes.md)
+- [Three admitted limits, and why they stay](admitted-limits-that-stay.md)
+- [Four admitted limits that stay](four-limits-of-rights-and-content.md)
 
 ## Commit path
 
@@ -127,6 +129,12 @@ Each file records one decision or one bug: the problem, the options with their n
 - [Pruning vector clocks](vector-clocks.md)
 - [Wide transactions starved during an upgrade](wide-transactions-starve-in-upgrade.md)
 - [A series of advisory locks with reads starves a writer](writer-starved-by-locked-reads.md)
+- [A hot object's queue mistakes a slow spell for an overload (open)](hot-queue-mistakes-a-slow-spell.md)
+- [A lost shard blocks hot objects on healthy shards (open)](lost-shard-blocks-hot-objects.md)
+- [One pause locked a client out of a hot object](paused-client-lost-its-turns.md)
+- [A pending batch locks shards that share no transaction with the lost one (open)](pending-batch-locks-other-shards.md)
+- [A user with a range right starves on a busy object (open)](range-rights-starve-on-busy-objects.md)
+- [An update of a hot object starves without a fault (open)](updates-of-hot-objects-starve.md)
 
 ## Overload and admission
 
@@ -149,6 +157,9 @@ Each file records one decision or one bug: the problem, the options with their n
 - [Refusals for a size that was no longer true](stale-size-refusals.md)
 - [Refusals after 30,000 sessions have connected](warm-up-refusals.md)
 - [The first requests of an overload are refused only at their deadline](warm-up-admits-a-backlog.md)
+- [Large commits for a lost shard get healthy shards refused (open)](parked-commits-fill-the-byte-budget.md)
+- [One slow server limits a client's transactions on all servers (open)](slow-server-limits-all-transactions.md)
+- [A view fails as unavailable long after the outage limit (open)](view-outlasts-the-outage-limit.md)
 
 ## Functions and calls
 
@@ -168,6 +179,11 @@ Each file records one decision or one bug: the problem, the options with their n
 - [A backup with a function module never finished over a slow link](module-transfer-timeout.md)
 - [The repeat of a committed call failed once its function was removed](repeat-after-function-removal.md)
 - [Functions repeated the IDs of generators that init had seeded](seeded-generators-in-functions.md)
+- [One client's calls got every other client refused](calls-filled-the-request-budget.md)
+- [An HTTP call panicked if its function returned a failed patch](http-call-panicked-on-a-failed-patch.md)
+- [A package-level counter in a function still repeats its IDs](package-level-counters.md)
+- [Queued calls fail long before their timeout (open)](queued-calls-fail-early.md)
+- [An overload of a slow function is never refused (open)](slow-function-is-never-refused.md)
 
 ## Watches and live queries
 
@@ -191,6 +207,9 @@ Each file records one decision or one bug: the problem, the options with their n
 - [Idle HTTP watches made a server refuse every call](watches-exhaust-the-call-budget.md)
 - [Many watches of one client overflowed its connection](watches-overflow-one-connection.md)
 - [A client's watches starved its reads](watches-starved-reads.md)
+- [A live query was refused by its index's former definition](live-query-refused-by-a-former-definition.md)
+- [A watch on a link that is slower than its changes gets no frame (open)](watch-on-a-slow-link-gets-no-frame.md)
+- [Watches do quadratic work on the event loop (open)](watches-do-quadratic-work.md)
 
 ## Indexes and queries
 
@@ -218,6 +237,14 @@ Each file records one decision or one bug: the problem, the options with their n
 - [Pages of a unique index skipped a temporary duplicate](unique-page-skipped-duplicate.md)
 - [TypeScript's `createIndex` ignored an unknown option](unknown-index-option.md)
 - [An unset time expired its object at once](unset-time-expired.md)
+- [A condition did not cover the end of its page](condition-missed-the-end-of-a-page.md)
+- [Dropping one expiring index stopped all expiry](dropped-index-stopped-all-expiry.md)
+- [A server of b69ded6 gave a new index another meaning](index-created-during-an-upgrade.md)
+- [Indexes that an earlier release built wrongly](migration-of-defective-indexes.md)
+- [A missing bound was taken for the value null](null-query-bound.md)
+- [A query after an unfit write failed as too large](query-after-an-unfit-write.md)
+- [`Wait` slept for a minute after its index was replaced](wait-missed-a-replaced-index.md)
+- [A write of very many index entries never commits (open)](write-of-many-entries-never-commits.md)
 
 ## Change feed
 
@@ -243,6 +270,10 @@ Each file records one decision or one bug: the problem, the options with their n
 - [A batch's download outlasted its lease](slow-download-outlasts-the-lease.md)
 - [A server with a stale layout expired retained changes](stale-layout-expired-changes.md)
 - [A continuous backup downloaded unchanged modules after each interruption](unchanged-modules-downloaded-again.md)
+- [A consumer acknowledged a transaction inside a torn line](consumer-file-torn-line.md)
+- [A backlog of copied changes is read slowly (open)](copied-changes-are-read-slowly.md)
+- [The Kafka example reordered a key's changes after a refusal](kafka-example-reordered.md)
+- [Skipping a failing batch dropped the backlog of other partitions](skipping-a-batch-dropped-a-backlog.md)
 
 ## Backup and restore
 
@@ -298,11 +329,41 @@ Each file records one decision or one bug: the problem, the options with their n
 - [A restore to a time selects by markers in the feed](time-markers.md)
 - [A restore to a time that the backup's clock had skipped lacked commits](time-that-the-backup-clock-skipped.md)
 - [A released `backup` had half transactions during the upgrade](torn-backup-during-upgrade.md)
+- [Limits of backups and Kubernetes that need a new feature](backup-and-deployment-limits.md)
+- [A continuous backup kept the former certificate authority](backup-kept-the-former-authority.md)
+- [A continuous backup retried for ever on another cluster](backup-retried-on-another-cluster.md)
+- [A copy of an archive shared its consumer](copied-archive-shared-its-consumer.md)
+- [Empty pages of a listing counted as a stall](empty-pages-counted-as-a-stall.md)
+- [The expiry trusted a damaged full backup](expiry-trusted-a-damaged-full-backup.md)
+- [The state of a finished restore made a later one write nothing](finished-restore-left-its-state.md)
+- [One locked version kept every change for ever](object-lock-kept-every-change.md)
+- [Two overlapping backup writers left a consumer that lagged for ever](orphan-consumer-of-overlapping-writers.md)
+- [A profile's endpoint was ignored](profile-endpoint-was-ignored.md)
+- [The runbook's repair imported the feed's previous values](repair-imported-previous-values.md)
+- [The runbook's repair silently left expired objects deleted](repair-skipped-expired-objects.md)
+- [A restore brought back withdrawn rights](restore-brought-back-withdrawn-rights.md)
+- [The bucket's region was not learned from a refusal](s3-region-was-not-learned.md)
+- [A restore or promotion dropped an unfinished replacement of an index](unfinished-replacement-was-dropped.md)
 
 ## Standby and promotion
 
 - [A client moves to a restored cluster only after a promotion](explicit-promotion.md)
 - [A standby cluster, and its fence](standby.md)
+- [A plain promotion finished an abandoned `--accept-loss`](abandoned-accept-loss.md)
+- [One transaction of adds stopped a standby](adds-to-large-objects.md)
+- [A command of 65449ab skipped the redo log's segments](earlier-follower-skipped-segments.md)
+- [A former primary that lacked commits was "0s behind"](former-primary-without-lag.md)
+- [Numbers of one cluster that were used in another](numbers-across-promotions.md)
+- [The primary stayed paused after its standby had failed](pause-outlasted-the-standby.md)
+- [The promotion of a fenced cluster hid its loss](promotion-of-a-fenced-cluster.md)
+- [`--accept-loss` on a returned primary had no effect](promotion-of-an-unfenced-primary.md)
+- [A former primary confirmed a lost commit](resolve-after-a-seeding.md)
+- [A restarted seeding kept deleted objects, and dropped the metadata](restarted-seeding.md)
+- [A promoted restore had no term and no fence](restored-cluster-without-a-fence.md)
+- [Two successors of one primary both served](rival-promotions.md)
+- [Limits of standbys and restored copies that stay](standby-limits-that-stay.md)
+- [A standby could not follow its primary to new addresses](standby-of-a-moved-primary.md)
+- [A standby of a fenced primary reported no lag](standby-of-a-replaced-primary.md)
 
 ## Import and export
 
@@ -319,6 +380,8 @@ Each file records one decision or one bug: the problem, the options with their n
 - [A second header with another order was imported as a row](import-second-header.md)
 - [Every input is honoured or refused](input-fidelity.md)
 - [Three values that still meant something else](values-that-meant-something-else.md)
+- [One row that a schema refused ended an import](import-ended-at-a-refused-row.md)
+- [The import stored a field `exists` that the manual said deletes](import-stored-the-exists-field.md)
 
 ## Failure detection and failover
 
@@ -341,6 +404,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [Elections without a fault](stable-leadership.md)
 - [A stale route kept a restarted server from rejoining](stale-route-blocked-rejoining.md)
 - [Clients were stranded](stranded-clients.md)
+- [A follower whose disk hangs counts as working (open)](hung-disk-counts-as-working.md)
 
 ## Damage and lost servers
 
@@ -386,6 +450,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [Rebalancing stayed blocked after the faults had ended](rebalancing-blocked-after-faults.md)
 - [Rebalancing without hurting the load](rebalancing.md)
 - [How many shards a new cluster gets](shard-count.md)
+- [Shards and sessions stay on few servers after faults (open)](load-stays-on-few-servers.md)
 
 ## Storage and memory
 
@@ -400,6 +465,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [Outcome records outlived their retention beside an idle shard](watermark-after-a-checkpoint.md)
 - [The write-ahead log](write-ahead-log.md)
 - [A write-back cache, or plain Pebble](write-back-cache.md)
+- [Replays, calls and readers exceed `--memory` (open)](memory-outside-the-budgets.md)
 
 ## Upgrades and formats
 
@@ -409,6 +475,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [Generating only the wire code that is used](generated-wire-code.md)
 - [The status hid that a rollback was no longer possible](interrupted-version-rise.md)
 - [A lost reply left a version that was never stored](version-after-a-lost-reply.md)
+- [During an upgrade behind nginx, an update with two full pages never committed](upgrade-failed-conditions-on-full-pages.md)
 
 ## Rights and credentials
 
@@ -443,6 +510,19 @@ Each file records one decision or one bug: the problem, the options with their n
 - [Every Update with WithCaller that wrote was refused](update-with-a-caller.md)
 - [A waiting call committed 8 s after its credential was revoked](waiting-call-outlived-its-credential.md)
 - [A watch hung silently once its client certificate had expired](watch-with-an-expired-certificate.md)
+- [Another principal could read a call's result through Resolve](another-principal-resolved-a-result.md)
+- [Every page of the board held the administrator's token](board-page-held-the-admin-token.md)
+- [A call's refusal showed a value that its caller may not read](call-refusal-showed-a-value.md)
+- [Deleted values stayed in the registry of indexes](deleted-values-in-the-registry.md)
+- [One expired certificate stops replacements and drains (open)](expired-certificate-stops-the-controller.md)
+- [Pebble's manifests kept erased keys](manifest-kept-erased-keys.md)
+- [With only a read right, Python could not call a function](python-reader-could-not-call.md)
+- [Two elements of an array met one range right](range-met-by-two-elements.md)
+- [Removing an authority ended none of its connections](removed-authority-kept-its-connections.md)
+- [After a role's claim was renamed, a user's HTTP calls timed out](renamed-claim-kept-a-session.md)
+- [A cut-off server honoured revoked credentials without a time limit](rights-of-a-cut-off-server.md)
+- [An HTTP traversal was denied for a key beyond its limit](traversal-denied-beyond-its-limit.md)
+- [A traversal was denied for a key that it did not reach](traversal-denied-for-an-unreached-key.md)
 
 ## JSON values
 
@@ -456,6 +536,10 @@ Each file records one decision or one bug: the problem, the options with their n
 - [Schemas](schemas.md)
 - [ModifyJSON keeps unknown members in the value](unknown-fields.md)
 - [ModifyJSON discarded the writes of its function](writes-inside-modify-json.md)
+- [ModifyJSON ignored an assignment, and copied a part of a value](modify-json-unread-values.md)
+- [The rename recipe ignored indexes and range rights](rename-recipe-ignored-indexes.md)
+- [JSON Patch misread strings with U+FFFD and an escape](replacement-character-in-json-patch.md)
+- [Schemas misjudged values in four ways](schemas-misjudged-values.md)
 
 ## TypeScript client
 
@@ -478,6 +562,8 @@ Each file records one decision or one bug: the problem, the options with their n
 - [In a browser, a read and a put erased the write of a slow inner `nest`](typescript-slow-inner-nest.md)
 - [One error of the token function ended a TypeScript watch](typescript-token-error-ends-watch.md)
 - [Calls on a lost shard starve a TypeScript watch of other shards](typescript-watch-beside-a-lost-shard.md)
+- [`callJson` threw "not committed" after a commit](call-json-threw-after-a-commit.md)
+- [A timer of a failed TypeScript nest could write](timer-of-a-failed-nest.md)
 
 ## Operation and interfaces
 
@@ -511,6 +597,21 @@ Each file records one decision or one bug: the problem, the options with their n
 - [`verify` took quadratic time for an object's dangling references](verify-many-dangling-references.md)
 - [`verify` passed on a destroyed table](verify-through-block-cache.md)
 - [A full log on a slow disk](waits-for-slow-disks.md)
+- [Behind HAProxy, one commit applied twice](haproxy-made-clients-repeat-commits.md)
+- [HAProxy's relay stalled writes at the connection limit](haproxy-relay-stalled-writes.md)
+- [A reload crashed HAProxy, and refused a few commits](haproxy-reload-refused-commits.md)
+- [nginx refused everything for 10 s](nginx-banned-all-servers.md)
+- [Printed commands named no cluster](printed-commands-named-no-cluster.md)
+- [Python reported an `async def` as done](python-deferred-functions.md)
+- [Python raised errors that no state causes](python-error-from-inconsistent-reads.md)
+- [Forked Python workers took each other's responses](python-fork.md)
+- [A Python worker lost its lease with two of five servers paused](python-lease-lapsed-with-two-paused-servers.md)
+- [Python's query stopped at 1,000 results](python-query-stopped-at-a-page.md)
+- [Python swallowed a signal handler's exception](python-swallowed-a-signal.md)
+- [A Python update failed with two of five servers paused](python-two-paused-servers.md)
+- [Python validated a query with arguments that had changed since](python-validated-a-changed-query.md)
+- [A Python watch ended with its token](python-watch-ended-with-its-token.md)
+- [A Python watch ended with two of five servers paused](python-watch-failed-with-two-paused-servers.md)
 
 ## Tests and CI
 

@@ -29,6 +29,6 @@ What stands in the way is measured for [five servers](where-a-commit-spends-its-
 Seeds 1 to 102,400 of the mixed workload ran at 1198c094. None violated a safety check. Six failed a check of liveness:
 
 - Three were a livelock of the index builder under a very small limit on requests. 6d40a3d9 fixes it, and the other seeds were not run again after that.
-- Two had a slow reader of the feed, and one a late report of isolation. Both are [known issues](../docs/known-issues.md).
+- Two had a slow reader of the feed, and one a late report of isolation. Both are [known issues](../README.md#known-issues).
 
 24,000 other seeds had found a [cancelled transfer](cancelled-transfer.md) just before. The [check of the promises](promise-check.md) has the runs on real processes.
