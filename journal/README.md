@@ -160,6 +160,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [Large commits for a lost shard get healthy shards refused (open)](parked-commits-fill-the-byte-budget.md)
 - [One slow server limits a client's transactions on all servers (open)](slow-server-limits-all-transactions.md)
 - [A view fails as unavailable long after the outage limit (open)](view-outlasts-the-outage-limit.md)
+- [One server's death under 20,000 watchers fails writes (open)](dial-storm-after-a-server-dies.md)
 
 ## Functions and calls
 
