@@ -36,6 +36,8 @@ Each file records one decision or one bug: the problem, the options with their n
 - [Where the time goes at the peak](where-the-time-goes.md)
 - [Three admitted limits, and why they stay](admitted-limits-that-stay.md)
 - [Four admitted limits that stay](four-limits-of-rights-and-content.md)
+- [What the changes since 65449ab cost](cost-of-cluster-version-4.md)
+- [Independent tests of the fixes since 65449ab](independent-tests-of-cluster-version-4.md)
 
 ## Commit path
 

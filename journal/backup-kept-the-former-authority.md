@@ -15,3 +15,5 @@ Reloading inside a `tls.Config` would also cover commands that use the public cl
 **Cost.** Two small files are read for each connection.
 
 **Test.** `TestContinuousBackupFollowsANewAuthority`.
+
+**A fault of this fix,** found by a model-run test: opening a named pipe again blocked for ever. Only regular files are read again (`TestNamedPipeIsNotReadAgain`).

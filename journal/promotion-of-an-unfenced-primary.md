@@ -8,3 +8,5 @@
 - **Clients.** The names of the consumers `standby-ID` give the clusters whose clients may move here. Without any, the report of the last loss stays, and the running clients of an unknown successor need a restart.
 - **Cost.** A repeated `--accept-loss`, or one on a healthy primary, expires the consumers. North may not know south's addresses, so `status` warns until south's own fence brings them, or `standby forget`.
 - **Tests.** `TestPromotionOfAReturnedPrimaryWinsBeforeItsFenceArrives` and `TestReturnedClusterWithoutAStandbyExpiresItsConsumers`.
+
+**A fault of this fix,** found by a model-run test: against servers of b69ded6 the command expired every consumer, and only then was refused. It now checks the cluster version first (`TestPromotionBelowVersion3ExpiresNoConsumer`).

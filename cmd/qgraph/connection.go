@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -40,6 +41,16 @@ func addConnectionFlags(command *cobra.Command) *connectionFlags {
 	markSettings(flags)
 	command.PersistentFlags().AddFlagSet(flags)
 	return connection
+}
+
+// reloadTLS is loadTLS for regular files only, because opening a named pipe again would block.
+func (c *connectionFlags) reloadTLS() (*tls.Config, error) {
+	for _, path := range []string{c.caPath, c.certificatePath} {
+		if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+			return nil, fmt.Errorf("%s is not a regular file", path)
+		}
+	}
+	return c.loadTLS()
 }
 
 // loadTLS checks the flags, and returns nil for plain TCP.
@@ -88,5 +99,5 @@ func (c *connectionFlags) connectSession(ctx context.Context, isMaintenance bool
 	if err != nil {
 		return nil, err
 	}
-	return session.Connect(ctx, session.Config{Addresses: c.addresses, TLS: config, ReloadTLS: c.loadTLS, Token: c.token, IsMaintenance: isMaintenance})
+	return session.Connect(ctx, session.Config{Addresses: c.addresses, TLS: config, ReloadTLS: c.reloadTLS, Token: c.token, IsMaintenance: isMaintenance})
 }

@@ -2,6 +2,7 @@ package standby
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,6 +15,9 @@ import (
 // promoteAgain gives a cluster that is or was a primary a new term, so that it wins against every earlier promotion, even if that has not
 // fenced it yet (R3). It first expires the consumers, which may have processed transactions of a successor that it has never heard of.
 func promoteAgain(ctx context.Context, target *Cluster, layout *wire.Layout, options PromotionOptions) (*wire.Layout, error) {
+	if !layout.HasVersion(wire.Version3) { // its servers would refuse the term, but not the expiry
+		return nil, fmt.Errorf("a promotion needs cluster version %d; upgrade every server first", wire.Version3)
+	}
 	var standbyIDs []uint64
 	var expired []*wire.Consumer
 	err := target.runWithRole(ctx, func(tx *txn.Tx, role *wire.ClusterRole) (err error) {

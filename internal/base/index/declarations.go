@@ -87,7 +87,7 @@ func (r Registry) ReplaceIndex(definition *wire.IndexDefinition, clusterVersion 
 }
 
 // AdaptDefinition returns a copy of another cluster's definition for the cluster of layout. Below wire.Version4, that has
-// the former encoding of :nocase, which accepts the same objects, and is migrated later.
+// the former encoding of :nocase, which is migrated later.
 func AdaptDefinition(definition *wire.IndexDefinition, layout *wire.Layout) *wire.IndexDefinition {
 	if definition = definition.CloneVT(); isPartitionedByValue(definition) {
 		definition.PartitionCount = uint32(len(layout.Shards))
@@ -98,19 +98,15 @@ func AdaptDefinition(definition *wire.IndexDefinition, layout *wire.Layout) *wir
 	return definition
 }
 
-// CheckRestorable refuses a cluster whose servers may ignore the pause of an expiry, or misread a condition of definition.
+// CheckRestorable refuses an invalid definition, and a cluster whose servers may ignore the pause of an expiry.
 func CheckRestorable(definition *wire.IndexDefinition, layout *wire.Layout) *wire.Failure {
-	adapted, requiredVersion := AdaptDefinition(definition, layout), wire.Version3
-	if _, err := Compile(&wire.CatalogIndex{Definition: adapted}); err != nil {
+	if !layout.HasVersion(wire.Version3) {
+		return wire.NewFailure(wire.Code_CODE_INVALID, "a copy of index %q needs cluster version %d; upgrade every server first", definition.Name, wire.Version3)
+	}
+	if _, err := Compile(&wire.CatalogIndex{Definition: AdaptDefinition(definition, layout)}); err != nil {
 		return wire.NewFailure(wire.Code_CODE_INVALID, "%v", err)
 	}
-	if adapted.EncodingVersion < definition.EncodingVersion && findDefects(&wire.IndexRecord{Definition: adapted}).affectsDeletions {
-		requiredVersion = wire.Version4
-	}
-	if layout.HasVersion(requiredVersion) {
-		return nil
-	}
-	return wire.NewFailure(wire.Code_CODE_INVALID, "a copy of index %q needs cluster version %d; upgrade every server first", definition.Name, requiredVersion)
+	return nil
 }
 
 // RestoreIndex is CreateIndex for a definition from a backup or a primary, which keeps its meaning. Its expiry is paused.
@@ -170,7 +166,7 @@ func selectEncoding(definition *wire.IndexDefinition, clusterVersion wire.Cluste
 // addRecord drops superseded, unless it is nil. A paused expiry stays so.
 func (r Registry) addRecord(record, superseded *wire.IndexRecord) (id uint64, _ *wire.Failure) {
 	maxRecordCount := MaxIndexCount
-	if replaced := r.FindRecord(record.ReplacedId); replaced != nil && !findDefects(replaced).isEmpty() {
+	if replaced := cmp.Or(r.FindRecord(record.ReplacedId), superseded); replaced != nil && !findDefects(replaced).isEmpty() {
 		maxRecordCount *= 3 // every index may have a defect, a failed replacement, and another one
 	}
 	if len(r.Records) >= maxRecordCount {

@@ -106,16 +106,17 @@ func TestNocaseIndexOfVersion3RefusesOnlyCherokeeUntilItIsReplaced(t *testing.T)
 
 func TestStandbyOfVersion3GetsTheFormerEncodingUntilItsUpgrade(t *testing.T) {
 	standby := newRegistry()
-	definition := &wire.IndexDefinition{Name: "name", Fields: []string{"name:nocase"}, PartitionCount: 2, EncodingVersion: foldedCherokeeEncoding}
-	for _, step := range []struct{ clusterVersion, id, encoding uint32 }{{3, 1, 1}, {3, 1, 1}, {4, 2, 2}, {4, 2, 2}} {
+	for number := range MaxIndexCount - 1 {
+		standby.CreateIndex(&wire.IndexDefinition{Name: fmt.Sprint(number), Fields: []string{"a"}}, wire.Version3)
+	}
+	definition := &wire.IndexDefinition{
+		Name: "name", Fields: []string{"name:nocase"}, Conditions: []string{`name:nocase != "Ꭰ"`}, PartitionCount: 2, EncodingVersion: foldedCherokeeEncoding,
+	}
+	for _, step := range []struct{ clusterVersion, id, encoding uint32 }{{3, 64, 1}, {3, 64, 1}, {4, 65, 2}, {4, 65, 2}} {
 		id, failure := standby.RestoreIndex(definition, &wire.Layout{ClusterVersion: step.clusterVersion})
 		if id != uint64(step.id) || standby.FindRecord(id).Definition.EncodingVersion != step.encoding {
 			t.Fatalf("got the failure %v and the registry %v, expected %+v", failure, standby, step)
 		}
-	}
-	definition.Conditions = []string{`name:nocase != "Ꭰ"`}
-	if CheckRestorable(definition, &wire.Layout{ClusterVersion: wire.Version3}) == nil {
-		t.Error("a cluster of version 3 takes a condition that its servers would misread")
 	}
 }
 

@@ -1,0 +1,31 @@
+# Independent tests of the fixes since 65449ab
+
+Ten model-run testers, none of whom wrote the code, ran unchanged programs as separate processes on one shared machine. Three tested the code before the fixes, five the fixes, and two the fixes of those finds.
+Every one found something. Each find has its own file.
+
+| part | finds | what held |
+|---|--:|---|
+| The core, against a record of requests | 2 | 380,857 Go, call and HTTP transactions under 274 faults, with wrong server clocks, live clones and mixed versions; 138,648 through TypeScript and Python; 8,464 pending attempts with one outcome each |
+| Clients | 2 | Over 300,000 random transactions against a model, with 168 faults |
+| Operator's tools | 5 | About 385,000 checked commits through a standby, a consumer and an archive under faults; 27 drains, wipes and forgets; 92 variants of imports |
+| Fixes of indexes, rights and call budgets | 4 | Migrations from both releases under load and kills; the replacement of an authority failed none of 246 writes |
+| Fixes of values and leaks | 5 | 2,364 traversals and 1,631 live frames beside an alternating writer; stricter schemas through an upgrade, a restore and a switch |
+| Fixes of standbys | 4 | Three upgrades of a pair under load; 180,000 checked commits; 71 rounds of concurrent, paused or killed promotions |
+| Fixes of connectors | 6 | 6,524 paged updates from forked Python clients; 37,195 requests of 65449ab's clients across an upgrade |
+| Fixes of backups and recipes | 3 | Archives of 65449ab under `--keep`; 50 kills during checkpoints; 112 damaged manifests; the manual's other recipes that write data, except those for installing and for changed addresses |
+| Second fixes of clients | 5 | 891 cases of `ModifyJSON` against 65449ab; 2,387 Python commits with paused servers and signals |
+| Second fixes of operator's tools | 5 | 22 rounds of racing promotions, and 48 random ones among three clusters |
+
+The fixes of the last two testers' finds were checked only with those testers' scripts and their own tests.
+
+**Changed tests.** The testers judged each existing test that a fix had changed. Three were weaker, and were restored or tightened: the inputs of `ModifyJSON`'s property test, the consumers of two archives, and the late report of an isolation.
+Three tests of `ModifyJSON` keep other fixtures, because its promise has changed. The expected failure of small feed pages now has one seed instead of two.
+
+## Leads that nobody has followed
+
+- A TypeScript live traversal was once still stale 6 s after its load had stopped, on starved cores. It did not recur in about 1,000 tries.
+- A jump of a server's monotonic clock gave running calls `ErrTooLarge`. Small background commits waited 2 to 8 s beside commits of 6 MB at `--memory 384MiB`.
+- One of 13 clones still ran beside its original.
+- `cluster promote` of 65449ab counts terms, so a standby that it promotes may get cursors below its lost primary's.
+- After a switch and a switch back no backup consumer remains, so nothing shows that the backup has exited.
+- Not tested: calls on helper threads, gRPC and range rights under faults, clients' clocks, a standby with TLS during a seeding, and the upgrade of a standby in mid-seeding.
