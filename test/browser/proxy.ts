@@ -27,6 +27,7 @@ function adaptConfiguration(name: string, cluster: TestCluster, port: number, id
     .replace(/s(\d)\.example\.com:7401/g, (_, number) => cluster.listServers()[number - 1]!.http_address)
     .replaceAll("qgraph.example.com", "localhost")
     .replace(/ :?443 /, ` 127.0.0.1:${port} `)
+    .replaceAll("127.0.0.1:7399", `127.0.0.2:${port}`)
     .replaceAll("/etc/qgraph/proxy.pem", join(certificateDirectory, "server-s1.pem"))
     .replaceAll("/etc/qgraph", certificateDirectory)
     .replaceAll("/var/log/nginx", cluster.directory)

@@ -143,6 +143,16 @@ func readHAProxyInfo(statsPath string) string {
 	return string(output)
 }
 
+// waitForHAProxy waits until process answers on the stats socket beside its configuration file at path.
+func waitForHAProxy(t *testing.T, path string, process *exec.Cmd) {
+	pidLine := fmt.Sprintf("\nPid: %d\n", process.Process.Pid)
+	for deadline := time.Now().Add(30 * time.Second); !strings.Contains(readHAProxyInfo(path+".info"), pidLine); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the new HAProxy process has not started within 30 s")
+		}
+	}
+}
+
 func TestHAProxyFinishesACommitDuringAReload(t *testing.T) {
 	local := startSecureCluster(t)
 	server := local.startRelay(t)
@@ -171,14 +181,37 @@ func TestHAProxyFinishesACommitDuringAReload(t *testing.T) {
 	newProcess := exec.CommandContext(t.Context(), "haproxy", "-db", "-f", path, "-sf", fmt.Sprint(oldProcess.Process.Pid))
 	requireNoError(t, newProcess.Start())
 	t.Cleanup(func() { _ = newProcess.Wait() }) // the end of t.Context has killed it
-	pidLine := fmt.Sprintf("\nPid: %d\n", newProcess.Process.Pid)
-	for deadline := time.Now().Add(30 * time.Second); !strings.Contains(readHAProxyInfo(path+".info"), pidLine); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("the new HAProxy process has not started within 30 s")
-		}
-	}
+	waitForHAProxy(t, path, newProcess)
 	close(hasReloaded)
 	requireNoError(t, <-commitErrors)
+}
+
+// A second process replaces the socket file and exits, as that of a failed reload does.
+func TestHAProxyCommitsAfterASecondProcessHasExited(t *testing.T) {
+	local := startSecureCluster(t)
+	url, firstProcess := local.startProxyProcess(t, "haproxy", local.GetURL(0), "\nglobal\n", "\nglobal\nstats socket \"unix@${.FILE}.info\"\n")
+	path := firstProcess.Args[len(firstProcess.Args)-1]
+	waitForHAProxy(t, path, firstProcess)
+	secondProcess := exec.CommandContext(t.Context(), "haproxy", "-db", "-f", path)
+	requireNoError(t, secondProcess.Start())
+	waitForHAProxy(t, path, secondProcess)
+	requireNoError(t, secondProcess.Process.Kill())
+	_ = secondProcess.Wait() // reports the signal
+	client := qgraphv1.NewGraphServiceClient(local.newHTTPClient(t, true), url)
+	for range 3 {
+		_, err := client.Commit(t.Context(), &qgraphv1.CommitRequest{Operations: []*qgraphv1.Operation{buildOperation(step{Kind: "put", Key: "a"})}})
+		requireNoError(t, err)
+	}
+}
+
+func TestHAProxyRefusesAWriteFromAnotherConfiguration(t *testing.T) {
+	local := startSecureCluster(t)
+	url := local.startProxy(t, "haproxy", local.GetURL(0), `set-header Relay-Configuration "${.FILE}"`, "set-header Relay-Configuration /other.cfg")
+	client := qgraphv1.NewGraphServiceClient(local.newHTTPClient(t, true), url)
+	_, err := client.Commit(t.Context(), &qgraphv1.CommitRequest{Operations: []*qgraphv1.Operation{buildOperation(step{Kind: "put", Key: "a"})}})
+	if connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Fatalf("the commit has ended with %v, expected unavailable", err)
+	}
 }
 
 // The relay acts as a TCP load balancer whose server dies after the commit. Browsers repeat the request as curl does.

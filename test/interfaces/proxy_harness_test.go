@@ -117,7 +117,7 @@ func (c secureCluster) startProxy(t *testing.T, program, serverURL string, repla
 // startProxyProcess is startProxy, and also returns the running command.
 func (c secureCluster) startProxyProcess(t *testing.T, program, serverURL string, replacements ...string) (string, *exec.Cmd) {
 	clustertest.RequireProgram(t, program, "-v")
-	port, reservation, err := devcluster.ReservePorts(1)
+	port, reservation, err := devcluster.ReservePorts(2)
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, reservation.Close()) })
 	directory, err := os.MkdirTemp("", "proxy-") // shorter than t.TempDir, because HAProxy names a socket after the path
@@ -130,6 +130,7 @@ func (c secureCluster) startProxyProcess(t *testing.T, program, serverURL string
 	content := strings.NewReplacer(
 		"s1.example.com:7401", server, "s2.example.com:7401", server, "s3.example.com:7401", server,
 		"qgraph.example.com", "localhost", " :443 ", " "+address+" ", " 443 ", " "+address+" ", "/var/log/nginx", directory,
+		"127.0.0.1:7399", fmt.Sprint("127.0.0.1:", port+1),
 		"/etc/qgraph/proxy.pem", filepath.Join(c.certificateDirectory, "server-s1.pem"), "/etc/qgraph", c.certificateDirectory,
 	).Replace(strings.NewReplacer(replacements...).Replace(string(supplied)))
 	path := filepath.Join(directory, name)
