@@ -43,8 +43,8 @@ func PutJSON(tx *Tx, key string, value any, refs ...Ref) error {
 // ModifyJSON decodes an object's value, lets modify change it, and writes every field of T, as PutJSON does. It keeps the
 // references, and the members of the root that T lacks or would not write back unchanged. A nested struct keeps such members
 // in an embedded UnknownFields. If it has none, the error is ErrInvalid, names the member, and modify does not run.
-// To drop members, use GetJSON and PutJSON. It is also ErrInvalid if modify copies a value that its type reads only in part,
-// or leaves one that its type does not know and decodes to a default.
+// To drop members, use GetJSON and PutJSON. It is also ErrInvalid if modify copies, within the object, a value that its type
+// reads only in part, or leaves one that its type does not know and decodes to zero. A copy in another object has only the read part.
 //
 // modify may call AddRef and RemoveRef on key. If it replaces or deletes the value through tx, the error is ErrInvalid.
 // In an interface value, a number that float64 would change, or an integer of magnitude 2^53 or more, is a json.Number.

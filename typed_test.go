@@ -3,12 +3,14 @@ package qgraph_test
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // refused is the expected result of a modification that must fail with ErrInvalid and change nothing.
@@ -129,6 +131,41 @@ func TestUnknownFieldsMoveBetweenObjects(t *testing.T) {
 			qgraph.ModifyJSON(tx, tour, func(stops *[]stop) error { *stops = append(*stops, moved); return nil }))
 	})
 	requireEqual(t, []string{string(f.get(copied).Value), string(f.get(tour).Value)}, []string{stored, "[" + stored + "]"})
+}
+
+func TestPartlyReadValueMovesWholeOrIsRefused(t *testing.T) {
+	type truck struct {
+		qgraph.UnknownFields
+		Cargo, Spare *renamedField `json:",omitempty"`
+	}
+	for name, moveCargo := range map[string]func(tx *qgraph.Tx, sourceKey, targetKey string) error{
+		"between objects": func(tx *qgraph.Tx, sourceKey, targetKey string) error {
+			return qgraph.ModifyJSON(tx, sourceKey, func(source *truck) error {
+				return qgraph.ModifyJSON(tx, targetKey, func(target *truck) error { target.Cargo, source.Cargo = source.Cargo, nil; return nil })
+			})
+		},
+		"with PutJSON": func(tx *qgraph.Tx, sourceKey, _ string) error {
+			source, err := qgraph.GetJSON[truck](tx, sourceKey)
+			source.Spare, source.Cargo = source.Cargo, nil
+			return errors.Join(err, qgraph.PutJSON(tx, sourceKey, source))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			sourceKey, targetKey := f.formatKey("source"), f.formatKey("target")
+			f.put(sourceKey, `{"Cargo":{"new":5,"hazard":1}}`)
+			f.put(targetKey, `{}`)
+			err := f.Update(f.ctx, func(tx *qgraph.Tx) error { return moveCargo(tx, sourceKey, targetKey) })
+			if err != nil && !errors.Is(err, qgraph.ErrInvalid) {
+				t.Fatal(err)
+			}
+			var violation error
+			if stored := fmt.Sprintf("%s %s", f.get(sourceKey).Value, f.get(targetKey).Value); !strings.Contains(stored, "hazard") {
+				violation = fmt.Errorf("the move has stored %s, expected the member hazard or a refusal", stored)
+			}
+			knownbug.ExpectFailure(t, violation)
+		})
+	}
 }
 
 func TestModifyJSONKeepsReferencesThatModifyAdds(t *testing.T) {

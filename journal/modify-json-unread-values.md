@@ -37,6 +37,21 @@ A function moved a value with its own `UnmarshalJSON` to another field, and the 
 
 Arrays got that cost later. In three alternating runs, one truncated array took 20 to 34 µs instead of 8 to 12, and 10,000 took 157 to 188 ms instead of 57 to 86. Fully read arrays did not change.
 
+## A move to another object, or before `PutJSON`: open
+
+A model-run test moved `{"kg":5,"hazard":true}`, whose type has its own `UnmarshalJSON`, between two `ModifyJSON` calls. The target got `{"kg":5}`, without an error. A move between two fields with `GetJSON` and `PutJSON` did the same. The check above compares one document with itself.
+
+**No rule is exact.** One program moves the value. Another clears it, and builds `Cargo{Kg: 5}` for the target. Unless the field is a pointer, both leave the same Go values, because the type has no room for its origin. So both get one result, and the second must not get `hazard`.
+
+| option, none of them built | verdict |
+|---|---|
+| Apply the check to all documents of a transaction | Refuses a transaction that clears one truck and edits the cargo of another. Misses a value from an earlier transaction or `DecodeJSON`. |
+| Track addresses | Covers only pointers, slices and maps, and not `*target = *source`. |
+| Apply the check in `PutJSON` | Possible within one struct that has `UnknownFields`, with the same false refusals, but not between two. |
+| Refuse to decode or clear such a value | Refuses the documented programs that read it, or clear it. |
+
+A `json.RawMessage`, or `UnknownFields` in a type without its own decoder, carries the members with the value. `TestPartlyReadValueMovesWholeOrIsRefused` is expected to fail.
+
 ## `false` and `0` over absent and null members: no fix
 
 For `{}`, a function that assigns `Billed = false` and one that does nothing leave the same bytes, since a `bool` or an `int` has no spare value for a marker. So both get one result. To store nothing was the [bug of b69ded6](unknown-fields.md), whose index missed the object. To refuse would refuse that correct program, and every object that is older than a field. A pointer with `omitzero` states the difference.
