@@ -1,10 +1,27 @@
 import { QGraphError } from "./errors.js";
 
-function listElements(value: object): Iterable<unknown> {
-  if (Array.isArray(value) || value instanceof Set) return value;
-  if (value instanceof Map) return [...value.keys(), ...value.values()];
+/** Returns Symbol.toStringTag of value if that is a data property, own or inherited. */
+function findTag(value: object | null): unknown {
+  if (value === null) return undefined;
+  const descriptor = Object.getOwnPropertyDescriptor(value, Symbol.toStringTag);
+  return descriptor ? descriptor.value : findTag(Object.getPrototypeOf(value));
+}
+
+/** Calls no getter and no overridden method, and skips the holes of an array. */
+function listElements(value: object): unknown[] {
+  if (value instanceof Set) return [...Set.prototype.values.call(value)];
+  if (value instanceof Map) return [...Map.prototype.keys.call(value), ...Map.prototype.values.call(value)];
   const prototype: unknown = Object.getPrototypeOf(value);
-  return prototype === Object.prototype || prototype === null ? Object.values(value) : [];
+  if (!Array.isArray(value) && prototype !== Object.prototype && prototype !== null) return [];
+  return Object.keys(value).map((key) => Object.getOwnPropertyDescriptor(value, key)?.value);
+}
+
+function inspectValue(value: object): { tag?: unknown; elements: unknown[] } {
+  try {
+    return { tag: findTag(value), elements: listElements(value) };
+  } catch {
+    return { elements: [] }; // a revoked Proxy, or a Proxy of a Set or Map
+  }
 }
 
 /** Throws if the awaited result of the parameter `name`, or a value in its nested containers, shows that it has left work undone. */
@@ -12,11 +29,11 @@ export function requireCompletion(name: string, result: unknown): void {
   if (typeof result !== "object" || result === null) return;
   const values = new Set<object>([result]);
   for (const value of values) {
-    const tag = (value as { [Symbol.toStringTag]?: unknown })[Symbol.toStringTag];
+    const { tag, elements } = inspectValue(value);
     if (tag === "Generator" || tag === "AsyncGenerator") {
       throw new QGraphError("invalid", `${name} has returned a generator, expected a function that finishes its work`);
     }
     if (tag === "Promise") throw new QGraphError("invalid", `${name} has returned a result that contains promises; await them with Promise.all`);
-    for (const element of listElements(value)) if (typeof element === "object" && element !== null) values.add(element);
+    for (const element of elements) if (typeof element === "object" && element !== null) values.add(element);
   }
 }
