@@ -15,6 +15,14 @@ chosen, because it covers one type, and only inside a request.
 
 `socket.create_connection` itself drops an `OSError` while a host name has further addresses to try. So `Connection.connect` resolves the name, and passes it one address at a time.
 
+## A handler that deletes its arguments
+
+A second model-run test began its handler with `del signal_number, frame`, and the exception was swallowed again. Now a function that has deleted an argument counts as a handler if `signal.getsignal` returns it.
+
+**Open.** A handler that also is no longer installed, or that overwrites its frame argument, is missed. CPython marks neither the exception nor the frame, so we found no exact rule. Taking every frame outside the standard library
+for a handler would end failover under libraries that replace sockets. Wrapping the installed handlers would change the application's global state.
+
 ## Test
 
+`test_signal_handler_may_delete_its_arguments`; its variant `_and_uninstall_itself` is expected to fail.
 The two `test_exception_of_a_signal_handler_*`, and `test_connect_tries_the_next_address_unless_a_signal_handler_has_raised`.

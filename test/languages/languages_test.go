@@ -50,6 +50,11 @@ func TestPythonFailover(t *testing.T) {
 	runPythonTests(t, "tests/test_failover.py")
 }
 
+func TestPythonCallbacks(t *testing.T) {
+	clustertest.RequireProgram(t, "python3", "-c", "from typing import Self")
+	runPythonTests(t, "tests/test_callbacks.py")
+}
+
 func TestPythonClientWithARangeRight(t *testing.T) {
 	clustertest.RequireProgram(t, "python3", "-c", "from typing import Self")
 	config := threeServers

@@ -1,16 +1,18 @@
 """Checks of what the application's functions return and raise."""
 
+import functools
 import inspect
 import itertools
+import signal
 import traceback
 from collections import deque
 from collections.abc import AsyncGenerator, Awaitable, Generator, Iterator
 from concurrent.futures import Future
 from multiprocessing.pool import AsyncResult
-from types import FrameType
+from types import CodeType, FrameType
 from typing import Any
 
-_CONTAINER_TYPES = (list, tuple, set, frozenset, deque, dict)
+_CONTAINER_TYPES: tuple[Any, ...] = (list, tuple, set, frozenset, deque, dict)
 
 
 def require_completion(name: str, result: object, may_be_lazy: bool = False) -> None:
@@ -27,19 +29,19 @@ def require_completion(name: str, result: object, may_be_lazy: bool = False) -> 
 
 
 def _find_instances(root: object, types: tuple[type, ...]) -> Iterator[object]:
-    """Yield the instances of types among root and its nested containers, which may form a cycle."""
+    """Yield the instances of types among root and its nested containers, which may form a cycle. It calls no method of a subclass."""
     values: list[Any] = [root]
     visited_ids: set[int] = set()
     while values:
         kinds = set(map(type, values))
         if matching_kinds := {kind for kind in kinds if issubclass(kind, types)}:
             yield from (value for value in values if type(value) in matching_kinds)
-        if not (container_kinds := {kind for kind in kinds if issubclass(kind, _CONTAINER_TYPES)}):
+        if not (bases := {kind: base for kind in kinds for base in _CONTAINER_TYPES if issubclass(kind, base)}):
             return
-        containers = {id(value): value for value in values if type(value) in container_kinds and id(value) not in visited_ids}
+        containers = {id(value): value for value in values if type(value) in bases and id(value) not in visited_ids}
         visited_ids.update(containers)
-        values = list(itertools.chain.from_iterable(containers.values()))
-        values.extend(itertools.chain.from_iterable(each.values() for each in containers.values() if isinstance(each, dict)))
+        values = list(itertools.chain.from_iterable(bases[type(each)].__iter__(each) for each in containers.values()))
+        values.extend(itertools.chain.from_iterable(dict.values(each) for each in containers.values() if bases[type(each)] is dict))
 
 
 def _has_succeeded(value: object) -> bool:
@@ -49,15 +51,24 @@ def _has_succeeded(value: object) -> bool:
 
 
 def is_from_signal_handler(error: BaseException) -> bool:
-    """Report whether a signal handler has raised error, which may have any type, such as a socket's TimeoutError.
-
-    A handler appears in the traceback as a callee of the interrupted frame, and has that frame as an argument.
-    """
+    """Report whether a signal handler has raised error, which may have any type, such as a socket's TimeoutError."""
     frames = (frame for frame, _ in traceback.walk_tb(error.__traceback__))
-    return any(argument is caller for caller, callee in itertools.pairwise(frames) for argument in _list_arguments(callee))
+    return any(_is_handler_call(caller, callee) for caller, callee in itertools.pairwise(frames))
 
 
-def _list_arguments(frame: FrameType) -> list[object]:
-    names, variadic_name, _, values = inspect.getargvalues(frame)
+def _is_handler_call(caller: FrameType, callee: FrameType) -> bool:
+    """Report whether callee has the interrupted frame as an argument, or has deleted an argument and is an installed handler."""
+    names, variadic_name, _, values = inspect.getargvalues(callee)
     variadic = values.get(variadic_name or "")
-    return [*map(values.get, names), *(variadic if isinstance(variadic, tuple) else ())]
+    if any(argument is caller for argument in (*map(values.get, names), *(variadic if isinstance(variadic, tuple) else ()))):
+        return True
+    has_deleted_argument = any(name and name not in values for name in (*names, variadic_name))
+    return has_deleted_argument and any(_find_code(signal.getsignal(number)) is callee.f_code for number in signal.valid_signals())
+
+
+def _find_code(handler: object) -> CodeType | None:
+    while isinstance(handler, functools.partial):
+        handler = handler.func
+    if callable(handler) and not inspect.isroutine(handler):
+        handler = handler.__call__
+    return getattr(handler, "__code__", None)
