@@ -615,6 +615,8 @@ Each file records one decision or one bug: the problem, the options with their n
 - [Python validated a query with arguments that had changed since](python-validated-a-changed-query.md)
 - [A Python watch ended with its token](python-watch-ended-with-its-token.md)
 - [A Python watch ended with two of five servers paused](python-watch-failed-with-two-paused-servers.md)
+- [After a failed reload, HAProxy refused every write](haproxy-failed-reload-refused-writes.md)
+- [The check of a function's result ran application code](result-check-ran-getters.md)
 
 ## Tests and CI
 
