@@ -21,6 +21,15 @@ The fixes of the last two testers' finds were checked only with those testers' s
 **Changed tests.** The testers judged each existing test that a fix had changed. Three were weaker, and were restored or tightened: the inputs of `ModifyJSON`'s property test, the consumers of two archives, and the late report of an isolation.
 Three tests of `ModifyJSON` keep other fixtures, because its promise has changed. The expected failure of small feed pages now has one seed instead of two.
 
+## The reproduction cases
+
+On 45022b98, all 42 cases of 65449ab's losses, wrong answers and leaks passed, that of the request budget included. So did 10,000 new seeds of the simulator's mixed workload.
+
+- The case of the restarted seeding needs a seeding that lasts over 4 s. On an idle machine its set-up fails, with 65449ab too; it passed on two cores. A copy with three times the objects fails with 65449ab, and passes now.
+- The case of the abandoned promotion sends SIGINT, so it cannot run as a background job of a script.
+
+Of the 171 older cases, run while the last fixes were being made, 167 passed, one of them on a second run after a failed build. As in 65449ab, a pending batch still locks a healthy shard, new objects are not placed well enough, and two set-ups no longer work.
+
 ## Leads that nobody has followed
 
 - A TypeScript live traversal was once still stale 6 s after its load had stopped, on starved cores. It did not recur in about 1,000 tries.
