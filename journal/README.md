@@ -367,6 +367,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [Limits of standbys and restored copies that stay](standby-limits-that-stay.md)
 - [A standby could not follow its primary to new addresses](standby-of-a-moved-primary.md)
 - [A standby of a fenced primary reported no lag](standby-of-a-replaced-primary.md)
+- [A change of metadata that had been applied was reported as refused](applied-change-was-reported-as-refused.md)
 
 ## Import and export
 

@@ -17,3 +17,4 @@ Reloading inside a `tls.Config` would also cover commands that use the public cl
 **Test.** `TestContinuousBackupFollowsANewAuthority`.
 
 **A fault of this fix,** found by a model-run test: opening a named pipe again blocked for ever. Only regular files are read again (`TestNamedPipeIsNotReadAgain`).
+`function remove` and `standby init` opened the pipe twice, as in 65449ab. A command now keeps its first configuration (`TestCommandLoadsItsAuthorityOnce`).

@@ -1,6 +1,6 @@
 # Independent tests of the fixes since 65449ab
 
-Ten model-run testers, none of whom wrote the code, ran unchanged programs as separate processes on one shared machine. Three tested the code before the fixes, five the fixes, and two the fixes of those finds.
+Eleven model-run testers, none of whom wrote the code, ran unchanged programs as separate processes on one shared machine. Three tested the code before the fixes, five the fixes, and three the fixes of those finds.
 Every one found something. Each find has its own file.
 
 | part | finds | what held |
@@ -15,8 +15,9 @@ Every one found something. Each find has its own file.
 | Fixes of backups and recipes | 3 | Archives of 65449ab under `--keep`; 50 kills during checkpoints; 112 damaged manifests; the manual's other recipes that write data, except those for installing and for changed addresses |
 | Second fixes of clients | 5 | 891 cases of `ModifyJSON` against 65449ab; 2,387 Python commits with paused servers and signals |
 | Second fixes of operator's tools | 5 | 22 rounds of racing promotions, and 48 random ones among three clusters |
+| Third fixes | 4 | About 250,000 commits through failed reloads of HAProxy; no change of metadata applied to the wrong cluster |
 
-The fixes of the last two testers' finds were checked only with those testers' scripts and their own tests.
+The fixes of the last tester's finds were checked only with that tester's scripts and their own tests.
 
 **Changed tests.** The testers judged each existing test that a fix had changed. Three were weaker, and were restored or tightened: the inputs of `ModifyJSON`'s property test, the consumers of two archives, and the late report of an isolation.
 Three tests of `ModifyJSON` keep other fixtures, because its promise has changed. The expected failure of small feed pages now has one seed instead of two.

@@ -29,6 +29,8 @@ type connectionFlags struct {
 	token           string
 	caPath          string
 	certificatePath string
+	// loadedTLS is the first result of loadTLS, because a named pipe can be read only once.
+	loadedTLS *tls.Config
 }
 
 // addConnectionFlags defines the flags on command and its subcommands.
@@ -43,18 +45,21 @@ func addConnectionFlags(command *cobra.Command) *connectionFlags {
 	return connection
 }
 
-// reloadTLS is loadTLS for regular files only, because opening a named pipe again would block.
+// reloadTLS reads the files again, but only regular ones, because opening a named pipe again would block.
 func (c *connectionFlags) reloadTLS() (*tls.Config, error) {
 	for _, path := range []string{c.caPath, c.certificatePath} {
 		if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 			return nil, fmt.Errorf("%s is not a regular file", path)
 		}
 	}
-	return c.loadTLS()
+	if c.caPath == "" {
+		return nil, nil
+	}
+	return auth.LoadClientTLS(c.caPath, c.certificatePath)
 }
 
 // loadTLS checks the flags, and returns nil for plain TCP.
-func (c *connectionFlags) loadTLS() (*tls.Config, error) {
+func (c *connectionFlags) loadTLS() (_ *tls.Config, err error) {
 	if len(c.addresses) == 0 {
 		return nil, errors.New("--address is empty, expected HOST:PORT")
 	}
@@ -64,7 +69,10 @@ func (c *connectionFlags) loadTLS() (*tls.Config, error) {
 		}
 	}
 	if c.caPath != "" {
-		return auth.LoadClientTLS(c.caPath, c.certificatePath)
+		if c.loadedTLS == nil {
+			c.loadedTLS, err = auth.LoadClientTLS(c.caPath, c.certificatePath)
+		}
+		return c.loadedTLS, err
 	}
 	if c.certificatePath != "" || c.token != "" {
 		return nil, errors.New("--tls-cert and --token need --tls-ca")

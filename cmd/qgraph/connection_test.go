@@ -1,9 +1,13 @@
 package main
 
 import (
+	"errors"
+	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
+
+	"github.com/dalmoor-freight/qgraph/internal/net/auth"
 )
 
 func TestNamedPipeIsNotReadAgain(t *testing.T) {
@@ -13,5 +17,17 @@ func TestNamedPipeIsNotReadAgain(t *testing.T) {
 	}
 	if _, err := flags.reloadTLS(); err == nil {
 		t.Error("the reload has succeeded, expected an error that keeps the first configuration")
+	}
+}
+
+func TestCommandLoadsItsAuthorityOnce(t *testing.T) {
+	issuer := auth.Issuer{Directory: t.TempDir()}
+	flags := connectionFlags{addresses: []string{defaultAddress}, caPath: issuer.GetTrustPath()}
+	authorityErr := issuer.CreateAuthority()
+	_, firstErr := flags.newCaller()
+	removalErr := os.Remove(flags.caPath)
+	_, secondErr := flags.newClientConfig()
+	if err := errors.Join(authorityErr, firstErr, removalErr, secondErr); err != nil {
+		t.Error(err)
 	}
 }

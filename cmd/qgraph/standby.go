@@ -141,5 +141,5 @@ func (c *connectionFlags) connectCluster(ctx context.Context, addresses []string
 	if err != nil {
 		return nil, err
 	}
-	return standby.Connect(ctx, session.Config{Addresses: addresses, TLS: caller.Options.TLS, ReloadTLS: c.loadTLS, Token: c.token, ClusterID: layout.ClusterId})
+	return standby.Connect(ctx, session.Config{Addresses: addresses, TLS: caller.Options.TLS, ReloadTLS: c.reloadTLS, Token: c.token, ClusterID: layout.ClusterId})
 }

@@ -18,7 +18,7 @@ function listElements(value: object): unknown[] {
 
 function inspectValue(value: object): { tag?: unknown; elements: unknown[] } {
   try {
-    return { tag: findTag(value), elements: listElements(value) };
+    return { tag: value instanceof Promise ? "Promise" : findTag(value), elements: listElements(value) };
   } catch {
     return { elements: [] }; // a revoked Proxy, or a Proxy of a Set or Map
   }

@@ -36,3 +36,8 @@ test("a result may contain proxies that cannot be inspected", () => {
   assert.doesNotThrow(() => requireCompletion("body", proxies));
   assert.throws(() => requireCompletion("body", [...proxies, Promise.resolve()]), { code: "invalid" });
 });
+
+test("the check of a result finds a promise whose tag is a getter, as with zone.js", () => {
+  const promise = Object.defineProperty(Promise.resolve(), Symbol.toStringTag, { get: () => "Promise" });
+  assert.throws(() => requireCompletion("body", [promise]), { code: "invalid" });
+});

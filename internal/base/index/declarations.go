@@ -103,8 +103,13 @@ func CheckRestorable(definition *wire.IndexDefinition, layout *wire.Layout) *wir
 	if !layout.HasVersion(wire.Version3) {
 		return wire.NewFailure(wire.Code_CODE_INVALID, "a copy of index %q needs cluster version %d; upgrade every server first", definition.Name, wire.Version3)
 	}
-	if _, err := Compile(&wire.CatalogIndex{Definition: AdaptDefinition(definition, layout)}); err != nil {
+	adapted := AdaptDefinition(definition, layout)
+	if _, err := Compile(&wire.CatalogIndex{Definition: adapted}); err != nil {
 		return wire.NewFailure(wire.Code_CODE_INVALID, "%v", err)
+	}
+	// A misread condition may cover further objects, which a unique index would then refuse for ever.
+	if adapted.IsUnique && adapted.EncodingVersion < definition.EncodingVersion && findDefects(&wire.IndexRecord{Definition: adapted}).affectsDeletions {
+		return wire.NewFailure(wire.Code_CODE_INVALID, "a copy of index %q needs cluster version %d; upgrade every server first", definition.Name, wire.Version4)
 	}
 	return nil
 }

@@ -118,6 +118,10 @@ func TestStandbyOfVersion3GetsTheFormerEncodingUntilItsUpgrade(t *testing.T) {
 			t.Fatalf("got the failure %v and the registry %v, expected %+v", failure, standby, step)
 		}
 	}
+	definition.IsUnique = true
+	if CheckRestorable(definition, &wire.Layout{ClusterVersion: wire.Version3}) == nil {
+		t.Error("a cluster of version 3 takes a unique index whose condition it would misread")
+	}
 }
 
 func TestFullRegistryIsMigrated(t *testing.T) {

@@ -29,6 +29,8 @@ func SendChange(ctx context.Context, call CallFunc, request *wire.AdminRequest) 
 		conditional.MetadataCondition = &wire.MetadataCondition{ExpectedVersion: response.MetadataVersion, RequestId: requestID}
 		response, err = call(ctx, conditional)
 		switch {
+		case isFailure(err, txn.ErrInvalid) && mayBeReplaced(ctx, call):
+			return nil, fmt.Errorf("%w; if a promotion ran meanwhile, %w", err, ErrOutcomeUnknown)
 		case isFailure(err, txn.ErrInvalid) || isFailure(err, txn.ErrPermissionDenied):
 			return nil, err
 		case err != nil:
@@ -37,6 +39,13 @@ func SendChange(ctx context.Context, call CallFunc, request *wire.AdminRequest) 
 			return response, nil
 		}
 	}
+}
+
+// mayBeReplaced reports whether the cluster is no primary. It then refuses every change without looking for an earlier
+// copy of it, which may have been applied before a promotion.
+func mayBeReplaced(ctx context.Context, call CallFunc) bool {
+	response, err := call(ctx, &wire.AdminRequest{GetLayout: true})
+	return err != nil || response.GetLayout().IsStandby() || response.GetLayout().IsFenced()
 }
 
 // isFailure is errors.Is that also understands a server's unconverted failure.
