@@ -133,6 +133,7 @@ func addStepFlags(flags *pflag.FlagSet, options *bench.Options) {
 		options.StartAt = time.Unix(0, sinceEpoch.Nanoseconds())
 		return err
 	})
+	flags.StringVar(&options.StartSignal, "start-signal", "", "start the warm-up once all parts with this `NAME`, which must be new, are ready")
 	flags.StringVar(&options.KeyPrefix, "key-prefix", options.KeyPrefix, "start of every key")
 	flags.IntVar(&options.BulkConcurrency, "bulk-concurrency", options.BulkConcurrency, "transactions in flight in the load and check steps")
 }

@@ -100,11 +100,13 @@ func (d *driver) runWorkload(ctx context.Context) (_ *RunResult, err error) {
 	if d.faultTargets, err = d.chooseFaultTargets(ctx); err != nil {
 		return nil, err
 	}
+	openingStart := time.Now()
 	watchers, err := d.startWatchers(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer watchers.stop()
+	result.WatcherOpeningSeconds = time.Since(openingStart).Seconds()
 	d.watchers, d.roster = watchers, d.DataSet.NewRoster()
 	if d.Settle {
 		result.Settling = d.settlePlacement(ctx)
@@ -115,7 +117,7 @@ func (d *driver) runWorkload(ctx context.Context) (_ *RunResult, err error) {
 	if result.InitialCommits, err = d.countDepotCommits(ctx); err != nil {
 		return nil, err
 	}
-	schedule, err := d.planSchedule()
+	schedule, err := d.planSchedule(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -141,13 +143,18 @@ func (d *driver) getCacheBytes() int {
 	return min(128<<20, 2<<30/d.ClientCount)
 }
 
-func (d *driver) planSchedule() (generator.Schedule, error) {
+func (d *driver) planSchedule(ctx context.Context) (schedule generator.Schedule, err error) {
 	runtime.GC()
-	schedule := generator.Schedule{Start: time.Now(), WarmUp: d.WarmUp, Duration: d.Duration, DrainTimeout: d.DrainTimeout}
+	if d.StartSignal != "" {
+		if d.StartAt, err = d.awaitStartSignal(ctx); err != nil {
+			return schedule, err
+		}
+	}
+	schedule = generator.Schedule{Start: time.Now(), WarmUp: d.WarmUp, Duration: d.Duration, DrainTimeout: d.DrainTimeout}
 	if !d.StartAt.IsZero() {
 		delay := d.StartAt.Sub(schedule.Start)
 		if delay < 0 {
-			return schedule, fmt.Errorf("ready %s after --start-at; choose a later time", -delay.Round(time.Millisecond))
+			return schedule, fmt.Errorf("ready %s after the start time; choose a later --start-at, or synchronize the clocks for --start-signal", -delay.Round(time.Millisecond))
 		}
 		schedule.Start = schedule.Start.Add(delay) // keeps the monotonic clock reading
 	}

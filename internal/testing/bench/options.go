@@ -95,6 +95,8 @@ type Options struct {
 	Part  Part
 	// StartAt, if set, is when the warm-up begins, so that several parts run at the same time.
 	StartAt time.Time
+	// StartSignal, if set, names the run. Its warm-up begins once all parts with that name are ready.
+	StartSignal string
 	// Settle runs the load before the warm-up until automatic placement has settled, for at most SettleTimeout.
 	Settle        bool
 	SettleTimeout time.Duration
@@ -183,6 +185,8 @@ func (o *Options) Validate() error {
 		return errors.New("--transfer-fraction and --truck-transfer-fraction must be between 0 and 1")
 	case o.Settle && o.Part.Count > 1:
 		return errors.New("--settle cannot be used with --part; use a longer --warm-up, or an earlier run")
+	case o.StartSignal != "" && !o.StartAt.IsZero():
+		return errors.New("--start-signal cannot be used with --start-at")
 	case o.Dispatchers && o.WatcherCount == 0:
 		return errors.New("--dispatchers needs --watchers")
 	case o.ViewRate > 0 && o.MaxViewDepots < 1:

@@ -15,6 +15,7 @@ import (
 // The subsets of the reassignments, as bits in the order of listReassignSubsets.
 const (
 	subsetHot = 1 << iota
+	subsetCold
 	subsetAffected
 	subsetUnaffected
 )
@@ -24,9 +25,9 @@ const wideObjectCount = 1000
 
 func (d *driver) listReassignSubsets() []string {
 	if d.faultTargets == nil {
-		return []string{"hot"}
+		return []string{"hot", "cold"}
 	}
-	return []string{"hot", "affected", "unaffected"}
+	return []string{"hot", "cold", "affected", "unaffected"}
 }
 
 func (d *driver) getDistribution() fleet.Distribution {
@@ -65,7 +66,7 @@ func (d *driver) measureReassignment(
 	if outcome.Err != nil {
 		outcome.Err = d.pending.addIfPending(outcome.Err)
 	}
-	if isHot {
+	if outcome.Subsets = subsetCold; isHot {
 		outcome.Subsets = subsetHot
 	}
 	isOnFailedLeader := func(key string) bool { return key != "" && d.faultTargets.ledShards[d.findShard(key)] }

@@ -56,6 +56,8 @@ type RunResult struct {
 	ShardsPerCommit float64         `json:"shards_per_commit"`
 	MovesPerSecond  float64         `json:"moves_per_second"`
 	Settling        *SettlingResult `json:"settling,omitempty"`
+	// WatcherOpeningSeconds is the time until every watcher had connected and received its first frame.
+	WatcherOpeningSeconds float64 `json:"watcher_opening_s"`
 	// InitialCommits were in the depots before the run. LateCommits had an unknown outcome at its end
 	// and turned out to be committed. UnknownCommits could not be resolved.
 	InitialCommits int64                        `json:"initial_commits"`
@@ -205,6 +207,7 @@ func (r *Report) mergeRun(other *Report) (err error) {
 	r.Settings.addLoad(other.Settings)
 	run := r.Run
 	run.ClientCPUMicroseconds += other.Run.ClientCPUMicroseconds
+	run.WatcherOpeningSeconds = max(run.WatcherOpeningSeconds, other.Run.WatcherOpeningSeconds)
 	run.InitialCommits += other.Run.InitialCommits
 	run.LateCommits += other.Run.LateCommits
 	run.UnknownCommits += other.Run.UnknownCommits

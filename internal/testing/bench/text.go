@@ -61,6 +61,9 @@ func (r *Report) formatRun(text *strings.Builder) {
 		fmt.Fprintf(text, "peak server memory: %d MiB", r.Run.PeakServerBytes>>20)
 	}
 	text.WriteString("\n")
+	if r.Settings.WatcherCount > 0 {
+		fmt.Fprintf(text, "watchers: %d opened in %.1f s\n", r.Settings.WatcherCount, r.Run.WatcherOpeningSeconds)
+	}
 	if fault := r.Run.Fault; fault != nil {
 		fmt.Fprintf(text, "fault: %s %s at %d s; affected transactions stalled %s ms; p99 of the others %s ms before, %s ms during\n",
 			fault.Kind, strings.Join(fault.Servers, ","), fault.Second, fault.AffectedStall, fault.UnaffectedP99Before, fault.UnaffectedP99During)
