@@ -61,8 +61,7 @@ type HubConfig struct {
 type Hub struct {
 	HubConfig
 	clients      map[uint32]map[uint64]*watcher
-	watchers     []*watcher // may include closed ones, until the next tick
-	closedCount  int
+	watchers     []*watcher // the open ones
 	scheduled    []*watcher // those that may have a frame to send
 	due          []*watcher // taken from scheduled by the last tick
 	servedCount  int        // of due
@@ -97,7 +96,7 @@ func NewHub(config HubConfig) *Hub {
 }
 
 // CountWatches returns the number of open watches.
-func (h *Hub) CountWatches() int { return len(h.watchers) - h.closedCount }
+func (h *Hub) CountWatches() int { return len(h.watchers) }
 
 // CountQueryBytes returns the memory of all live queries.
 func (h *Hub) CountQueryBytes() int { return h.queries.usedBytes }
@@ -156,6 +155,7 @@ func (h *Hub) OpenWatch(client uint32, request *wire.WatchRequest, plan *query.P
 	if h.clients[client] == nil {
 		h.clients[client] = map[uint64]*watcher{}
 	}
+	w.index = len(h.watchers)
 	h.clients[client][w.id], h.watchers = w, append(h.watchers, w)
 	h.targetBytes += size
 	if w.cursor != nil {
@@ -167,7 +167,7 @@ func (h *Hub) OpenWatch(client uint32, request *wire.WatchRequest, plan *query.P
 	return nil
 }
 
-// CloseWatch ends a watch, if it exists.
+// CloseWatch ends a watch, if it exists. Its subscriptions may last for some more ticks.
 func (h *Hub) CloseWatch(client uint32, id uint64) {
 	w := h.clients[client][id]
 	if w == nil {
@@ -176,21 +176,15 @@ func (h *Hub) CloseWatch(client uint32, id uint64) {
 	if delete(h.clients[client], id); len(h.clients[client]) == 0 {
 		delete(h.clients, client)
 	}
-	for _, p := range w.parts {
-		for _, t := range p.targets {
-			if t.isPrefix {
-				h.closeListing(t)
-			}
-		}
-		h.removeTargets(p.shard, p.targets, w)
-	}
+	lastIndex := len(h.watchers) - 1
+	h.watchers[w.index], h.watchers[lastIndex].index = h.watchers[lastIndex], w.index
+	h.watchers = slices.Delete(h.watchers, lastIndex, lastIndex+1)
 	h.dropHeldObjects(w)
 	h.closeCursor(w)
 	h.dropBacklog(w)
 	h.endLoad(w)
-	w.isClosed = true
-	h.closedCount++
-	h.targetBytes -= w.targetBytes
+	w.isClosed, w.queuedTargets = true, nil
+	h.queueUnsubscription(w)
 }
 
 // CloseClient ends all watches of a client.
@@ -207,12 +201,9 @@ func (h *Hub) Tick() {
 	h.queries.requestedCount, h.spentTargetCount = 0, max(h.spentTargetCount-targetsPerTick, 0)
 	clear(h.due)
 	h.due, h.servedCount, h.tickedAt = h.due[:0], 0, h.Process.Now
-	if len(h.watchers) == 0 {
+	h.tickUnsubscriptions()
+	if len(h.watchers)+len(h.upstreams)+len(h.scheduled)+len(h.queuedWatchers)+len(h.pendingListings) == 0 {
 		return
-	}
-	if h.closedCount > 0 {
-		h.watchers, h.closedCount = slices.DeleteFunc(h.watchers, func(w *watcher) bool { return w.isClosed }), 0
-		h.queuedWatchers = slices.DeleteFunc(h.queuedWatchers, func(w *watcher) bool { return w.isClosed })
 	}
 	h.followLeaders()
 	h.startQueuedWatchers()

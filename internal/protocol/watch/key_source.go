@@ -133,9 +133,7 @@ func (s *keySource) findFrontier(h *Hub) uint64 {
 	if !s.hasPage || h.shards[s.shard].resolvedPush < s.pagePush { // an earlier push may omit the key's locks
 		return s.gapTime
 	}
-	return s.findResolvedTime(h, h.shards[s.shard].findKeyLocks(s.target.text), func(lock *wire.WatchLock) bool {
-		return !lock.IsAdd || s.query.hasCounters()
-	})
+	return h.shards[s.shard].findResolvedTime(s.target.text, s.query.hasCounters(), s.target.covers)
 }
 
 func (s *keySource) applyChange(c *change) {

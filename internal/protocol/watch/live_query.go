@@ -133,9 +133,15 @@ func (h *Hub) openQuery(definition *wire.LiveQuery, plan *query.Plan, filter *Me
 }
 
 func (q *liveQuery) close(h *Hub) {
+	delete(h.queries.byName, q.name)
+	h.queueUnsubscription(q)
+}
+
+func (q *liveQuery) unsubscribeAll(h *Hub) (targetCount int) {
+	targetCount = len(q.ranges) + len(q.keySources)
 	q.closeSources(h)
 	q.addCopyBytes(-q.copyBytes)
-	delete(h.queries.byName, q.name)
+	return targetCount
 }
 
 // readClock returns a microsecond above every commit time that this server has heard of.

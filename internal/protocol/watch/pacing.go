@@ -12,11 +12,24 @@ import (
 // Shards with a new leader go first, because their watchers are open already.
 const targetsPerTick = 512
 
+// A client can close thousands of watches at once. A hub removes removalsPerTick of their subscriptions per tick, which exceeds
+// what watchers and live queries can add.
+const removalsPerTick = targetsPerTick + maxPagesPerTick
+
 // subscriptionPacer is a part of a Hub.
 type subscriptionPacer struct {
 	// spentTargetCount falls by targetsPerTick per tick. A shard or watcher may exceed that, and then delays the next.
 	spentTargetCount int
 	queuedWatchers   []*watcher // in order of arrival; may include closed ones
+	// removedTargetCount is the like of spentTargetCount for the subscriptions of closedOwners.
+	removedTargetCount int
+	closedOwners       []subscriptionOwner // in order of closing
+}
+
+// subscriptionOwner is a watcher or a live query.
+type subscriptionOwner interface {
+	// unsubscribeAll follows the close, and returns the number of subscriptions that it has removed.
+	unsubscribeAll(h *Hub) (targetCount int)
 }
 
 func (p *subscriptionPacer) canSubscribe() bool { return p.spentTargetCount < targetsPerTick }
@@ -56,4 +69,36 @@ func (h *Hub) subscribeWatcher(w *watcher) {
 	}
 	h.spentTargetCount += len(isListed)
 	h.schedule(w)
+}
+
+func (h *Hub) queueUnsubscription(owner subscriptionOwner) {
+	h.closedOwners = append(h.closedOwners, owner)
+	h.unsubscribeClosedOwners()
+}
+
+func (h *Hub) tickUnsubscriptions() {
+	h.removedTargetCount = max(h.removedTargetCount-removalsPerTick, 0)
+	h.unsubscribeClosedOwners()
+}
+
+func (h *Hub) unsubscribeClosedOwners() {
+	for len(h.closedOwners) > 0 && h.removedTargetCount < removalsPerTick {
+		owner := h.closedOwners[0]
+		h.closedOwners = fifo.RemoveAt(h.closedOwners, 0)
+		h.removedTargetCount += owner.unsubscribeAll(h)
+	}
+}
+
+func (w *watcher) unsubscribeAll(h *Hub) (targetCount int) {
+	for _, p := range w.parts {
+		for _, t := range p.targets {
+			if t.isPrefix {
+				h.closeListing(t)
+			}
+		}
+		h.removeTargets(p.shard, p.targets, w)
+		targetCount += len(p.targets)
+	}
+	h.targetBytes -= w.targetBytes
+	return targetCount
 }

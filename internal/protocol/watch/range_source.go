@@ -213,7 +213,7 @@ func (s *rangeSource) findFrontier(h *Hub) uint64 {
 	if !s.hasPage {
 		return 0
 	}
-	return s.findResolvedTime(h, h.shards[s.shard].locks, func(lock *wire.WatchLock) bool { return !lock.IsAdd && s.covered.contains(lock.Key) })
+	return h.shards[s.shard].findResolvedTime(s.covered.start, false, s.covered.contains)
 }
 
 func (s *rangeSource) applyChange(c *change) {

@@ -155,12 +155,10 @@ func TestRemovalOfASubscriberDoesNotDependOnTheOthersOfItsKey(t *testing.T) {
 			}
 		})
 	}
-	var violation error
 	if spread, shared := measureRemovals(1000), measureRemovals(1); shared > 10*spread {
-		violation = fmt.Errorf("%d removals took %v of CPU time with one key and %v with 1,000, expected at most 10 times as long",
+		t.Errorf("%d removals took %v of CPU time with one key and %v with 1,000, expected at most 10 times as long",
 			subscriptionCount, shared, spread)
 	}
-	knownbug.ExpectFailure(t, violation)
 }
 
 // The watcher has none of the locked keys. Another watcher has them all, so their leader reports them.
@@ -190,10 +188,8 @@ func TestFrontierDoesNotCostLocksTimesKeys(t *testing.T) {
 		})
 	}
 	// The absolute limit admits a search with one lookup per key, which takes under 0.1 ms.
-	var violation error
 	if few, many := measureSearches(1), measureSearches(1000); many > 20*few && many > searchCount*time.Millisecond {
-		violation = fmt.Errorf("beside %d locks, %d searches took %v of CPU time with 1,000 keys and %v with one, expected at most 20 times as long",
+		t.Errorf("beside %d locks, %d searches took %v of CPU time with 1,000 keys and %v with one, expected at most 20 times as long",
 			lockCount, searchCount, many, few)
 	}
-	knownbug.ExpectFailure(t, violation)
 }

@@ -81,15 +81,3 @@ func (s *source) dropBacklog() {
 	}
 	s.backlog = nil
 }
-
-// findResolvedTime returns the time below which the leader has pushed every change, counting only those of
-// locks for which isCovered returns true (H5).
-func (s *source) findResolvedTime(h *Hub, locks []*wire.WatchLock, isCovered func(*wire.WatchLock) bool) uint64 {
-	resolvedTime := h.shards[s.shard].resolvedTime
-	for _, lock := range locks {
-		if lock.Time < resolvedTime && isCovered(lock) {
-			resolvedTime = lock.Time
-		}
-	}
-	return resolvedTime
-}

@@ -45,12 +45,12 @@ type subscribedShard struct {
 	retryAt    time.Duration
 	// generation is the sequence of the last subscription to all targets. Changes before it may have
 	// been missed.
-	generation   uint64
-	lastSequence uint64
-	resolvedTime uint64
-	locks        []*wire.WatchLock
-	locksByKey   map[string][]*wire.WatchLock // nil until findKeyLocks needs it
-	resolvedPush uint64                       // the Hub.pushCount of the push that had resolvedTime
+	generation     uint64
+	lastSequence   uint64
+	resolvedTime   uint64
+	locks          []*wire.WatchLock
+	areLocksSorted bool   // by key; findResolvedTime sorts them
+	resolvedPush   uint64 // the Hub.pushCount of the push that had resolvedTime
 
 	pendingCount int           // of its keys with keyUnlocated, and its pending listings
 	movingCount  int           // of its keys with keyDeparted or keyArrived
@@ -62,17 +62,6 @@ func (s *subscribedShard) isSubscribed() bool { return s.upstream != nil && !s.u
 // isAcknowledged reports whether the current leader has the subscription with sequence.
 func (s *subscribedShard) isAcknowledged(sequence uint64) bool {
 	return s.isSubscribed() && s.upstream.acknowledgedSequence >= max(sequence, s.generation)
-}
-
-// findKeyLocks spares a wide live query a search of a wide transaction's locks for each member.
-func (s *subscribedShard) findKeyLocks(key string) []*wire.WatchLock {
-	if s.locksByKey == nil && len(s.locks) > 0 {
-		s.locksByKey = make(map[string][]*wire.WatchLock, len(s.locks))
-		for _, lock := range s.locks {
-			s.locksByKey[lock.Key] = append(s.locksByKey[lock.Key], lock)
-		}
-	}
-	return s.locksByKey[key]
 }
 
 // addTargets returns the sequence that the leader must acknowledge before targets are subscribed.
@@ -169,7 +158,7 @@ func (h *Hub) detachShard(number uint32) {
 	if shard.upstream != nil {
 		h.sendSubscription(number, nil, true)
 		shard.upstream.shardCount--
-		shard.upstream, shard.resolvedTime, shard.locks, shard.locksByKey = nil, 0, nil, nil
+		shard.upstream, shard.resolvedTime, shard.locks = nil, 0, nil
 	}
 }
 
@@ -281,13 +270,13 @@ func (h *Hub) applyPush(u *upstream, push *wire.WatchPush) {
 	for i, number := range push.Shards {
 		if shard := &h.shards[number]; shard.upstream == u {
 			shard.resolvedTime, shard.resolvedPush = push.ResolvedTimes[i], h.pushCount
-			shard.locks, shard.locksByKey = nil, nil
+			shard.locks = nil
 			h.settleArrivedKeys(number)
 		}
 	}
 	for _, lock := range push.Locks {
 		if shard := &h.shards[h.findShard(lock.Key)]; shard.upstream == u {
-			shard.locks, shard.locksByKey = append(shard.locks, lock), nil
+			shard.locks, shard.areLocksSorted = append(shard.locks, lock), false
 		}
 	}
 }

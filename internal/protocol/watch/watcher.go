@@ -44,6 +44,7 @@ type part struct {
 type watcher struct {
 	client        uint32
 	id            uint64
+	index         int // in Hub.watchers
 	parts         []part
 	targetBytes   int
 	queuedTargets []target // replaces parts until the hub subscribes to them
@@ -188,9 +189,9 @@ func (h *Hub) findFrontier(w *watcher) (frontier uint64, limitingShard uint32, i
 			return 0, p.shard, false
 		}
 		resolvedTime := shard.resolvedTime
-		for _, lock := range shard.locks {
-			if !lock.IsAdd && lock.Time < resolvedTime && p.covers(lock.Key) {
-				resolvedTime = lock.Time
+		if len(shard.locks) > 0 {
+			for _, t := range p.targets {
+				resolvedTime = min(resolvedTime, shard.findResolvedTime(t.text, false, t.covers))
 			}
 		}
 		if resolvedTime < frontier {
@@ -198,10 +199,6 @@ func (h *Hub) findFrontier(w *watcher) (frontier uint64, limitingShard uint32, i
 		}
 	}
 	return frontier, limitingShard, true
-}
-
-func (p *part) covers(key string) bool {
-	return slices.ContainsFunc(p.targets, func(t target) bool { return key == t.text || (t.isPrefix && strings.HasPrefix(key, t.text)) })
 }
 
 // checkProgress returns a failure if w is stalled, unless its leaders are only slow. Then a frame says that it is not current.
