@@ -39,7 +39,9 @@ type stream struct {
 	isUrgent  bool
 	lastMatch *wire.WatchChange
 	answers   link.Window
-	shards    []uint32 // those that list this stream
+	// shards has the questions of each shard that lists this stream.
+	shards  map[uint32]*questionQueue
+	backlog []*wire.WatchSubscription // received, and not yet applied
 
 	// The numbers of the last push and of the last direct one, and the time of that.
 	lastNumber, directNumber uint64
@@ -49,12 +51,13 @@ type stream struct {
 // publishedShard has the subscriptions of a shard under one leadership.
 type publishedShard struct {
 	streamTable
-	streams   []*stream
-	questions []*question
+	number  uint32
+	streams []*stream
 	// counters has the subscribed keys whose adds are pushed too.
 	counters     streamTable
 	resolvedTime uint64
 	isClosing    bool
+	readCount    int // its part of Publisher.readCount
 }
 
 // Publisher pushes the writes of the shards that a server leads to subscribed session servers.
@@ -63,17 +66,17 @@ type Publisher struct {
 	links   *link.Table
 	leaders Leaders
 
-	shards  []*publishedShard // nil without subscriptions
-	streams []*stream
+	shards           []*publishedShard // nil without subscriptions
+	subscribedShards []*publishedShard // the others
+	streams          []*stream
 	// period numbers the pushInterval of cluster time in which times were last closed.
 	period uint64
 	// Those times are pushed once closingCount shards have closed them, or at pushDeadline, which is 0 afterwards.
 	closingCount int
 	pushDeadline time.Duration
-	// answerCost is what the answers since the last tick have cost; see maxAnswerCost.
-	answerCost int
-	// nextAnswerShard is where the next tick continues to answer.
-	nextAnswerShard int
+
+	subscriptionBacklog
+	questionScheduler
 
 	history       *history // usually nil
 	historyEndsAt time.Duration
@@ -97,14 +100,14 @@ func (p *Publisher) HandleBatch(from uint32, batch *wire.PeerBatch) {
 		s := p.findStream(from)
 		if subscription.OpensStream {
 			p.removeStream(s)
-			s = &stream{id: subscription.Stream, server: from, answers: link.Window{Server: from}}
+			s = &stream{id: subscription.Stream, server: from, answers: link.Window{Server: from}, shards: map[uint32]*questionQueue{}}
 			p.streams = append(p.streams, s)
 		}
 		switch isKnown := s != nil && s.id == subscription.Stream; {
 		case subscription.ClosesStream && isKnown:
 			p.removeStream(s)
 		case isKnown:
-			p.applySubscription(s, subscription)
+			p.admitSubscription(s, subscription)
 		case !subscription.ClosesStream:
 			p.sendPush(from, &wire.WatchPush{Stream: subscription.Stream, ClosesStream: true})
 		}
@@ -114,6 +117,7 @@ func (p *Publisher) HandleBatch(from uint32, batch *wire.PeerBatch) {
 func (p *Publisher) applySubscription(s *stream, subscription *wire.WatchSubscription) {
 	s.sequence = subscription.Sequence
 	targets := listTargets(slices.Concat(subscription.MovedKeys, subscription.Keys), subscription.Prefixes)
+	p.indexedTargetCount += max(len(targets), 1)
 	shard := p.shards[subscription.Shard]
 	switch {
 	case subscription.Remove && len(targets) == 0:
@@ -129,13 +133,7 @@ func (p *Publisher) applySubscription(s *stream, subscription *wire.WatchSubscri
 	case !p.leaders.IsServing(subscription.Shard):
 		s.endShard(subscription.Shard)
 	default:
-		if shard == nil {
-			shard = &publishedShard{}
-			p.shards[subscription.Shard] = shard
-		}
-		if !slices.Contains(shard.streams, s) {
-			shard.streams, s.shards = append(shard.streams, s), append(s.shards, subscription.Shard)
-		}
+		shard = p.subscribeShard(subscription.Shard, s)
 		for _, t := range targets {
 			shard.add(t, s)
 		}
@@ -146,30 +144,42 @@ func (p *Publisher) applySubscription(s *stream, subscription *wire.WatchSubscri
 	}
 }
 
-func (p *Publisher) unsubscribeShard(number uint32, s *stream) {
+func (p *Publisher) subscribeShard(number uint32, s *stream) *publishedShard {
 	shard := p.shards[number]
-	if shard == nil || !slices.Contains(shard.streams, s) {
+	if shard == nil {
+		shard = &publishedShard{number: number}
+		p.shards[number], p.subscribedShards = shard, append(p.subscribedShards, shard)
+	}
+	if s.shards[number] == nil {
+		shard.streams, s.shards[number] = append(shard.streams, s), &questionQueue{stream: s, shard: shard}
+	}
+	return shard
+}
+
+// unsubscribeShard does not visit the targets or questions of s.
+func (p *Publisher) unsubscribeShard(number uint32, s *stream) {
+	if s.shards[number] == nil {
 		return
 	}
-	s.removeShard(number)
-	if len(shard.streams) == 1 {
-		p.shards[number] = nil
-		return
-	}
-	shard.streams = slices.DeleteFunc(shard.streams, func(other *stream) bool { return other == s })
+	shard := p.shards[number]
+	s.shards[number].close()
+	delete(s.shards, number)
 	shard.removeStream(s)
 	shard.counters.removeStream(s)
-	shard.dropQuestions()
+	if shard.streams = slices.DeleteFunc(shard.streams, func(other *stream) bool { return other == s }); len(shard.streams) == 0 {
+		p.shards[number], p.readCount = nil, p.readCount-shard.readCount // reads of an ended leadership never report
+		p.subscribedShards = slices.DeleteFunc(p.subscribedShards, func(other *publishedShard) bool { return other == shard })
+	}
 }
 
 func (p *Publisher) removeStream(s *stream) {
 	if s == nil {
 		return
 	}
-	for _, number := range slices.Clone(s.shards) {
+	for number := range s.shards { // the order has no effect
 		p.unsubscribeShard(number, s)
 	}
-	p.streams = slices.DeleteFunc(p.streams, func(other *stream) bool { return other == s })
+	s.backlog, p.streams = nil, slices.DeleteFunc(p.streams, func(other *stream) bool { return other == s })
 }
 
 // HandleLinkChange ends the stream of server if messages may have been lost.
@@ -186,19 +196,17 @@ func (p *Publisher) HandleStepDown(number uint32) {
 		p.history = p.newHistory()
 	}
 	if shard := p.shards[number]; shard != nil {
-		for _, s := range shard.streams {
+		for _, s := range slices.Clone(shard.streams) {
 			s.endShard(number)
-			s.removeShard(number)
+			p.unsubscribeShard(number, s)
 		}
-		p.shards[number] = nil
 	}
 }
 
 // EndSubscriptionsIf ends all those of a shard if isVoid returns true for one of their prefixes. The session servers then
 // subscribe and load again.
 func (p *Publisher) EndSubscriptionsIf(number uint32, isVoid func(prefix string) bool) {
-	shard := p.shards[number]
-	if shard != nil && slices.ContainsFunc(shard.listTargets(), func(t target) bool { return t.isPrefix && isVoid(t.text) }) {
+	if shard := p.shards[number]; shard != nil && shard.containsPrefix(isVoid) {
 		p.HandleStepDown(number)
 	}
 }
@@ -249,10 +257,6 @@ func (s *stream) openPush() *wire.WatchPush {
 	return s.push
 }
 
-func (s *stream) removeShard(number uint32) {
-	s.shards = slices.DeleteFunc(s.shards, func(other uint32) bool { return other == number })
-}
-
 func (s *stream) endShard(number uint32) {
 	push := s.openPush()
 	push.EndedShards, s.isUrgent = append(push.EndedShards, number), true
@@ -276,15 +280,16 @@ func (s *stream) takePush() *wire.WatchPush {
 	return push
 }
 
-// Tick answers questions, and pushes what is due.
+// Tick applies waiting subscriptions, answers questions, and pushes what is due.
 func (p *Publisher) Tick() {
 	if p.process.Now > p.historyEndsAt {
 		p.history = nil
 	}
-	if len(p.streams) == 0 {
+	p.applyBacklogs()
+	p.purgeTargets()
+	if p.tickQuestions(); len(p.streams) == 0 {
 		return
 	}
-	p.answerQuestions()
 	p.tickResolvedTimes()
 	for _, s := range p.streams {
 		if s.isUrgent {

@@ -1,9 +1,9 @@
 package watch
 
 import (
-	"slices"
 	"strings"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/fifo"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -21,34 +21,73 @@ const (
 const (
 	// A publisher starts no answer once those of one tick have cost maxAnswerCost. An answer costs its size in bytes.
 	maxAnswerCost     = 1 << 20
-	storageReadCost   = 8 << 10
 	versionAnswerCost = maxAnswerCost / targetsPerTick
+	// skippedQuestionCost is that of a question that cannot be answered yet, or is no longer subscribed.
+	skippedQuestionCost = versionAnswerCost / 4
+	// maxReadCount bounds the storage reads in progress, behind which those of commits may queue.
+	maxReadCount = 128
+	// questionsPerTurn covers the keys of a usual watch.
+	questionsPerTurn = 128
 	// maxUnreceivedAnswerBytes bounds the answers on their way to one session server, apart from the last.
 	maxUnreceivedAnswerBytes = 4 << 20
 )
 
 // question is a request for the state of a subscribed key.
 type question struct {
-	stream      *stream
 	key         string
 	sequence    uint64
 	detail      Detail
 	cut         uint64 // see wire.WatchSubscription.PageCut
 	heldVersion uint64 // see wire.WatchSubscription.PageVersion
-	isLoading   bool
-	isDone      bool
+}
+
+// questionQueue has the questions of one stream for one shard.
+type questionQueue struct {
+	stream    *stream
+	shard     *publishedShard // nil once the stream has left it
+	questions []question
+	// deferred has those that could not be answered. They follow the others from the next tick on.
+	deferred    []question
+	isScheduled bool // it is in readyQueues or deferredQueues
+}
+
+func (queue *questionQueue) close() { queue.shard, queue.questions, queue.deferred = nil, nil, nil }
+
+// questionScheduler is a part of a Publisher. The queues take turns, so a long one does not delay the others.
+type questionScheduler struct {
+	readyQueues    []*questionQueue
+	deferredQueues []*questionQueue // wait for the next tick
+	// answerCost is what the answers since the last tick have cost; see maxAnswerCost.
+	answerCost int
+	readCount  int // of storage reads in progress
+}
+
+func (s *questionScheduler) canAnswer() bool {
+	return s.answerCost < maxAnswerCost && s.readCount < maxReadCount
+}
+
+func (s *questionScheduler) addQuestion(queue *questionQueue, q question) {
+	if queue.questions = append(queue.questions, q); !queue.isScheduled {
+		queue.isScheduled, s.readyQueues = true, append(s.readyQueues, queue)
+	}
+}
+
+func (s *questionScheduler) deferQuestion(queue *questionQueue, q question) {
+	s.answerCost += skippedQuestionCost
+	if queue.deferred = append(queue.deferred, q); !queue.isScheduled {
+		queue.isScheduled, s.deferredQueues = true, append(s.deferredQueues, queue)
+	}
 }
 
 // addLocationQuestions takes the targets of subscription, which start with its MovedKeys.
 func (p *Publisher) addLocationQuestions(s *stream, subscription *wire.WatchSubscription, targets []target) {
 	for i, t := range targets {
 		if !t.isPrefix {
-			q := &question{stream: s, key: t.text, sequence: s.sequence}
+			q := question{key: t.text, sequence: subscription.Sequence}
 			if i < len(subscription.MovedKeys) {
 				q.detail = MovedBody
 			}
-			shard := p.shards[subscription.Shard]
-			shard.questions = append(shard.questions, q)
+			p.addQuestion(s.shards[subscription.Shard], q)
 		}
 	}
 }
@@ -56,71 +95,88 @@ func (p *Publisher) addLocationQuestions(s *stream, subscription *wire.WatchSubs
 // addPageQuestion ignores a key that is not subscribed. Its stream has then been told that the shard has ended.
 func (p *Publisher) addPageQuestion(s *stream, subscription *wire.WatchSubscription) {
 	shard, t := p.shards[subscription.Shard], target{text: strings.Clone(subscription.PageKey)}
-	if shard == nil || !slices.Contains(shard.subscribers[t], s) {
+	if shard == nil || !shard.contains(t, s) {
 		return
 	}
-	q := &question{stream: s, key: t.text, sequence: s.sequence, detail: Page, cut: subscription.PageCut, heldVersion: subscription.PageVersion}
+	q := question{key: t.text, sequence: subscription.Sequence, detail: Page, cut: subscription.PageCut, heldVersion: subscription.PageVersion}
 	if q.cut != 0 {
 		p.keepHistory()
 	}
 	if subscription.HasCounters {
-		if q.detail = PageWithCounters; !slices.Contains(shard.counters.subscribers[t], s) {
-			shard.counters.add(t, s)
-		}
+		q.detail = PageWithCounters
+		shard.counters.add(t, s)
 	}
-	shard.questions = append(shard.questions, q)
+	p.addQuestion(s.shards[subscription.Shard], q)
 }
 
-func (shard *publishedShard) isOpen(q *question) bool {
-	return !q.isDone && slices.Contains(shard.subscribers[target{text: q.key}], q.stream)
-}
-
-// dropQuestions removes the questions that are answered or no longer subscribed.
-func (shard *publishedShard) dropQuestions() {
-	shard.questions = slices.DeleteFunc(shard.questions, func(q *question) bool {
-		q.isDone = !shard.isOpen(q)
-		return q.isDone
-	})
-}
-
-// answerQuestions takes the shards in turn, so that each gets a share of maxAnswerCost.
-func (p *Publisher) answerQuestions() {
+func (p *Publisher) tickQuestions() {
 	p.answerCost = max(p.answerCost-maxAnswerCost, 0)
-	for i := 0; i < len(p.shards) && p.answerCost < maxAnswerCost; i++ {
-		number, shard := uint32(p.nextAnswerShard), p.shards[p.nextAnswerShard]
-		if p.nextAnswerShard++; p.nextAnswerShard == len(p.shards) {
-			p.nextAnswerShard = 0
-		}
-		if shard == nil || len(shard.questions) == 0 {
-			continue
-		}
-		for _, q := range shard.questions {
-			if p.answerCost < maxAnswerCost {
-				p.answerQuestion(number, shard, q)
-			}
-		}
-		shard.dropQuestions()
+	p.readyQueues, p.deferredQueues = append(p.readyQueues, p.deferredQueues...), nil
+	for _, queue := range p.readyQueues {
+		queue.questions, queue.deferred = append(queue.questions, queue.deferred...), nil
 	}
+	p.answerQuestions()
+}
+
+func (p *Publisher) answerQuestions() {
+	for len(p.readyQueues) > 0 && p.canAnswer() {
+		queue := p.readyQueues[0]
+		p.readyQueues = fifo.RemoveAt(p.readyQueues, 0)
+		for range questionsPerTurn {
+			if len(queue.questions) == 0 || !p.canAnswer() || p.isQueueBlocked(queue) {
+				break
+			}
+			q := queue.questions[0]
+			queue.questions = fifo.RemoveAt(queue.questions, 0)
+			p.answerQuestion(queue, q)
+		}
+		switch {
+		case len(queue.questions)+len(queue.deferred) == 0:
+			queue.questions, queue.isScheduled = nil, false
+		case len(queue.questions) == 0 || p.isQueueBlocked(queue):
+			p.deferredQueues = append(p.deferredQueues, queue)
+		default:
+			p.readyQueues = append(p.readyQueues, queue)
+		}
+	}
+}
+
+func (p *Publisher) isQueueBlocked(queue *questionQueue) bool {
+	return !p.leaders.IsServing(queue.shard.number) || p.links.IsWindowFull(&queue.stream.answers, maxUnreceivedAnswerBytes)
+}
+
+// finishRead follows the storage read for q, and uses its slot for further questions.
+func (p *Publisher) finishRead(shard *publishedShard, queue *questionQueue, q question, err error) {
+	if p.shards[shard.number] != shard {
+		return
+	}
+	shard.readCount--
+	p.readCount--
+	switch {
+	case queue.shard == nil:
+	case err != nil || p.isQueueBlocked(queue):
+		p.deferQuestion(queue, q)
+	default:
+		p.answerQuestion(queue, q)
+	}
+	p.answerQuestions()
 }
 
 // answerQuestion puts the answer among the stream's changes, so that exactly the later ones apply to it (H8).
-func (p *Publisher) answerQuestion(number uint32, shard *publishedShard, q *question) {
-	if !shard.isOpen(q) || q.isLoading || p.shards[number] != shard || !p.leaders.IsServing(number) {
+func (p *Publisher) answerQuestion(queue *questionQueue, q question) {
+	s, shard, number := queue.stream, queue.shard, queue.shard.number
+	if !shard.contains(target{text: q.key}, s) {
+		p.answerCost += skippedQuestionCost
 		return
 	}
-	if p.links.IsWindowFull(&q.stream.answers, maxUnreceivedAnswerBytes) {
+	answer, isLoading := p.leaders.ReadWatchedKey(number, q.key, q.detail, func(err error) { p.finishRead(shard, queue, q, err) })
+	if isLoading {
+		shard.readCount++
+		p.readCount++
 		return
-	}
-	var answer *wire.WatchChange
-	answer, q.isLoading = p.leaders.ReadWatchedKey(number, q.key, q.detail, func(err error) {
-		if q.isLoading = false; err == nil { // otherwise the next tick tries again
-			p.answerQuestion(number, shard, q)
-		}
-	})
-	if q.isLoading {
-		p.answerCost += storageReadCost
 	}
 	if answer == nil {
+		p.deferQuestion(queue, q)
 		return
 	}
 	if q.cut != 0 && p.history != nil {
@@ -135,7 +191,7 @@ func (p *Publisher) answerQuestion(number uint32, shard *publishedShard, q *ques
 	if p.answerCost += answerBytes; q.detail == VersionOnly {
 		p.answerCost += versionAnswerCost
 	}
-	p.links.RecordSent(&q.stream.answers, answerBytes)
-	q.isDone, q.stream.isUrgent = true, true
-	p.appendChange(q.stream, answer)
+	p.links.RecordSent(&s.answers, answerBytes)
+	s.isUrgent = true
+	p.appendChange(s, answer)
 }

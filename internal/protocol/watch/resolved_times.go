@@ -32,13 +32,13 @@ func (p *Publisher) tickResolvedTimes() {
 // closeTimes closes the current time on every watched shard (H4).
 func (p *Publisher) closeTimes() {
 	proposed, period := p.process.AdvanceCommitClock(), p.period
-	for number, shard := range p.shards {
-		if shard == nil || shard.isClosing || !p.leaders.IsServing(uint32(number)) {
+	for _, shard := range p.subscribedShards {
+		if shard.isClosing || !p.leaders.IsServing(shard.number) {
 			continue
 		}
 		shard.isClosing = true
 		p.closingCount++
-		p.leaders.CloseTime(uint32(number), proposed, true, func(closed committime.Time) {
+		p.leaders.CloseTime(shard.number, proposed, true, func(closed committime.Time) {
 			if shard.isClosing = false; period == p.period {
 				p.closingCount--
 			}
@@ -50,9 +50,9 @@ func (p *Publisher) closeTimes() {
 // addResolvedTimes lists undecided writes by key instead of lowering the resolved time, so that a
 // pending attempt delays only the watchers of its own keys (H5).
 func (p *Publisher) addResolvedTimes() {
-	for i, shard := range p.shards {
-		number := uint32(i)
-		if shard == nil || !p.leaders.IsServing(number) {
+	for _, shard := range p.subscribedShards {
+		number := shard.number
+		if !p.leaders.IsServing(number) {
 			continue
 		}
 		for _, s := range shard.streams {

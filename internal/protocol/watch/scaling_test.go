@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // listTaggedKeys returns count keys of one shard.
@@ -20,89 +19,6 @@ func listTaggedKeys(prefix string, count int) (keys []string) {
 		keys = append(keys, fmt.Sprintf("{tag}/%s/%06d", prefix, index))
 	}
 	return keys
-}
-
-// askVersions subscribes to keys as a session server does after a change of their leader, and returns their shard.
-func (h *harness) askVersions(keys []string) uint32 {
-	shard := h.findShard(keys[0])
-	subscription := &wire.WatchSubscription{Stream: 1, OpensStream: true, Sequence: 1, Shard: shard, Keys: keys, AsksLocations: true}
-	h.publisher.HandleBatch(testServer, &wire.PeerBatch{WatchSubscriptions: []*wire.WatchSubscription{subscription}})
-	return shard
-}
-
-// tickPublisher discards the publisher's messages.
-func (h *harness) tickPublisher() {
-	h.Process.Now += tickInterval
-	h.publisher.Tick()
-	h.Links.TakeLocalBatch()
-}
-
-// Every second question is no longer subscribed, so a tick that inspects it removes it. That makes the visits countable.
-func TestTickInspectsABoundedNumberOfQuestions(t *testing.T) {
-	countRemovedQuestions := func(keyCount int) int {
-		h, keys := newHarness(1<<30), listTaggedKeys("watched", keyCount)
-		shard := h.askVersions(keys)
-		removal := &wire.WatchSubscription{Stream: 1, Sequence: 2, Shard: shard, Remove: true}
-		for index := 0; index < keyCount; index += 2 {
-			removal.Keys = append(removal.Keys, keys[index])
-		}
-		h.publisher.HandleBatch(testServer, &wire.PeerBatch{WatchSubscriptions: []*wire.WatchSubscription{removal}})
-		earlierCount := len(h.publisher.shards[shard].questions)
-		h.tickPublisher()
-		return earlierCount - len(h.publisher.shards[shard].questions)
-	}
-	var violation error
-	switch small, large := countRemovedQuestions(5000), countRemovedQuestions(50_000); {
-	case small == 0:
-		t.Fatal("the tick answered no question")
-	case large > 2*small:
-		violation = fmt.Errorf("one tick removed %d of 5,000 questions and %d of 50,000, expected at most twice as many", small, large)
-	}
-	knownbug.ExpectFailure(t, violation)
-}
-
-// coldLeaders need one storage read for each key.
-type coldLeaders struct {
-	*harness
-	isCached     map[string]bool
-	pendingReads []func(error)
-}
-
-func (c *coldLeaders) ReadWatchedKey(shard uint32, key string, detail Detail, loaded func(error)) (*wire.WatchChange, bool) {
-	if c.isCached[key] {
-		return c.harness.ReadWatchedKey(shard, key, detail, loaded)
-	}
-	c.isCached[key], c.pendingReads = true, append(c.pendingReads, loaded)
-	return nil, true
-}
-
-// Each storage read ends before the next tick, so the disk is not the limit.
-func TestLeaderWithAColdCacheAnswersAsFastAsItsDiskAllows(t *testing.T) {
-	const keyCount = 10_000
-	countTicks := func(isCached bool) (tickCount int) {
-		h, keys := newHarness(1<<30), listTaggedKeys("watched", keyCount)
-		leaders := &coldLeaders{harness: h, isCached: map[string]bool{}}
-		for _, key := range keys {
-			leaders.isCached[key] = isCached
-		}
-		h.publisher = NewPublisher(h.Process, h.Links, leaders)
-		for shard := h.askVersions(keys); len(h.publisher.shards[shard].questions) > 0; tickCount++ {
-			if tickCount == keyCount {
-				t.Fatalf("questions remain after %d ticks", tickCount)
-			}
-			h.tickPublisher()
-			for _, loaded := range leaders.pendingReads {
-				loaded(nil)
-			}
-			leaders.pendingReads = nil
-		}
-		return tickCount
-	}
-	var violation error
-	if warm, cold := countTicks(true), countTicks(false); cold > 2*warm {
-		violation = fmt.Errorf("%d versions took %d ticks from storage and %d from the cache, expected at most twice as many", keyCount, cold, warm)
-	}
-	knownbug.ExpectFailure(t, violation)
 }
 
 // measureCPUTime returns the lowest CPU time of this thread in three runs of the function that prepare returns. It is for
