@@ -56,6 +56,10 @@ func (st *sessionTable) sendOverdueInvalidations() {
 	}
 }
 
+func (st *sessionTable) sweepSubscriptions() {
+	st.interest.Sweep(func(client uint32) bool { return st.byClient[client] == nil })
+}
+
 // moveInvalidations adds the deferred invalidations to the session's new batch.
 func (s *session) moveInvalidations() {
 	if len(s.deferredHashes) > 0 {

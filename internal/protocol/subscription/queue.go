@@ -48,3 +48,12 @@ func (q *Queue) Flush() {
 	}
 	q.operations = q.operations[:0]
 }
+
+// RequestSweep is that of the Table.
+func (q *Queue) RequestSweep() { q.table.RequestSweep() }
+
+// Sweep follows the queued operations with Table.Sweep.
+func (q *Queue) Sweep(isClosed func(subscriber uint32) bool) {
+	q.Flush()
+	q.table.Sweep(isClosed)
+}
