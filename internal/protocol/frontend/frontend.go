@@ -141,6 +141,7 @@ func (h *Frontend) CloseSession(client uint32) {
 		s.schedule.Close()
 		delete(h.sessions.byClient, client)
 		h.links.SessionCount = len(h.sessions.byClient)
+		h.sessions.interest.RequestSweep()
 		h.Watches.CloseClient(client)
 		h.locks.advanceLocks()
 	}
@@ -195,6 +196,7 @@ func (h *Frontend) Advance() {
 	h.reads.advanceViews()
 	h.waits.Advance(h.process.Now)
 	h.sessions.sendOverdueInvalidations()
+	h.sessions.sweepSubscriptions()
 	h.forwards.abandonForwards(func(f *forward) bool { return h.process.Now > f.deadline })
 }
 

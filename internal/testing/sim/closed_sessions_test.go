@@ -6,14 +6,13 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // Each read of a key visits all its subscriptions, so those of closed sessions slow it. The clients of the control have no cache.
 func TestClosedSessionsLeaveNoSubscriptionsOfPopularKeys(t *testing.T) {
 	t.Parallel()
 	const clientCount, keyCount = 100, 70
-	knownbug.ExpectFailure(t, checkAfterControl(t, func(hasCache bool) error {
+	err := checkAfterControl(t, func(hasCache bool) error {
 		c, keys, cacheBytes := startClusterWithSeparateShards(t), listNumberedKeys("popular/", keyCount), 0
 		if c.mustCommit(t, rewriteObjects(keys)); hasCache {
 			cacheBytes = 1 << 20
@@ -41,5 +40,8 @@ func TestClosedSessionsLeaveNoSubscriptionsOfPopularKeys(t *testing.T) {
 			return fmt.Errorf("%d closed sessions that read %d keys left %d table elements, expected few", clientCount, keyCount, growth)
 		}
 		return nil
-	}))
+	})
+	if err != nil {
+		t.Error(err)
+	}
 }
