@@ -5,9 +5,6 @@ const (
 	InitialLimit = 64
 	// MinLimit is the least that it ever gets.
 	MinLimit = 2
-	// MinCallLimit is the least for the calls on one server. They share one client, which would otherwise bear the
-	// whole reduction that many small clients cause.
-	MinCallLimit = 32
 	// SequenceModulus is that of wire.Request.Sequence.
 	SequenceModulus = 1 << 14
 )

@@ -32,7 +32,6 @@ var errNotAdmitted = fmt.Errorf("%w: the servers are saturated, and the transact
 // read, where they cause no conflict. Package queuedelay limits that wait.
 type admission struct {
 	limit, limitSetAt atomic.Int64 // written under mutex
-	minLimit          int64        // overrides a lower grant
 	// outage is read without the mutex, for which thousands of retrying workers would queue.
 	outage atomic.Pointer[totalOutage]
 
@@ -72,7 +71,6 @@ func (a *admission) setLimitLocked(now time.Duration, limit int64) {
 
 // obeyLimit takes the limit of a response.
 func (a *admission) obeyLimit(now time.Duration, granted int64, isSaturated bool) {
-	granted = max(granted, a.minLimit)
 	limit, age := a.limit.Load(), now-time.Duration(a.limitSetAt.Load())
 	if granted > limit && age < limitLifetime || granted == limit && age < limitLifetime/2 {
 		return

@@ -73,7 +73,7 @@ func (t *Tx) callServer(request *wire.Request, options CallOptions) (response *w
 		request.MaxQueueDelayMs = t.chooseRequestQueueDelayMs()
 		return runtime.Call(t.ctx, request, options)
 	}
-	if !request.IsBackground && t.slot.Load() != 0 {
+	if !request.IsBackground && (t.slot.Load() != 0 || t.options.Slot != nil) {
 		t.releaseSlot()
 		defer t.resumeSlot()
 	}
@@ -101,16 +101,27 @@ func (t *Tx) chooseRequestQueueDelayMs() uint32 {
 type admissionTicket struct {
 	admission      *admission
 	clock          Runtime
+	externalSlot   Slot          // Options.Slot
 	hasSentRequest bool          // only the transaction's own goroutine uses this
 	slot           atomic.Uint64 // a slotID
 }
 
 // releaseSlot lets another transaction start while this one waits, until resumeSlot.
-func (t *admissionTicket) releaseSlot() { t.admission.release(t.clock, t.slot.Swap(0)) }
+func (t *admissionTicket) releaseSlot() {
+	if t.externalSlot != nil {
+		t.externalSlot.Release()
+	} else {
+		t.admission.release(t.clock, t.slot.Swap(0))
+	}
+}
 
 // resumeSlot takes a slot without waiting.
 func (t *admissionTicket) resumeSlot() {
-	t.admission.release(t.clock, t.slot.Swap(t.admission.resume(t.clock.GetMonotonicTime())))
+	if t.externalSlot != nil {
+		t.externalSlot.Resume()
+	} else {
+		t.admission.release(t.clock, t.slot.Swap(t.admission.resume(t.clock.GetMonotonicTime())))
+	}
 }
 
 // getAdmission returns the admission of a transaction. Background transactions have one of their own, so that they
@@ -124,7 +135,6 @@ func (e *Engine) getAdmission(options *Options) *admission {
 
 func (t *Tx) leaveAdmission() {
 	if t.options.Slot != nil {
-		t.options.Slot.id = t.slot.Swap(0)
 		return
 	}
 	if t.options.IsBackground { // servers regulate its rate, and grant it no limit

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
-	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
 // slotID identifies the right of one transaction to run. 0 is none.
@@ -54,45 +53,21 @@ func (l *slotLeases) getOldestAge(now time.Duration) time.Duration {
 	return now + timeouts.Settling - l.expiries[l.oldestIndex]
 }
 
-// Slot is the admission of a transaction that takes several calls of Engine.Run, as a function call does. Each of them
-// borrows it through Options.Slot. The zero value holds nothing.
-type Slot struct{ id slotID }
-
-// SetMinLimit lets limit foreground transactions run at once, whatever the servers grant. It precedes the first one.
-func (e *Engine) SetMinLimit(limit int) { e.admission.minLimit = int64(limit) }
-
-// TryAdmit is Admit if that need not wait, and otherwise returns false.
-func (e *Engine) TryAdmit(slot *Slot) bool {
-	slot.id = e.admission.tryAdmit(e.runtime.GetMonotonicTime())
-	return slot.id != 0
-}
-
-// Admit fills slot once a transaction may start. In an overload it fails with ErrOverloaded, within delays.Max.
-func (e *Engine) Admit(ctx context.Context, slot *Slot, delays QueueDelays) (err error) {
-	slot.id, err = e.admission.admitWithin(ctx, e.runtime, func() QueueDelays { return delays })
-	return err
-}
-
-// ReleaseSlot lets another transaction start. It may be repeated, but not during a run that has borrowed slot.
-func (e *Engine) ReleaseSlot(slot *Slot) {
-	e.admission.release(e.runtime, slot.id)
-	slot.id = 0
+// Slot is the admission of a transaction that its Engine does not admit, such as a function call. It is safe for concurrent use.
+type Slot interface {
+	// Release lets another transaction start while this one waits. It may be repeated.
+	Release()
+	// Resume takes a slot again, without waiting.
+	Resume()
 }
 
 // GetRuntime returns the Runtime whose requests count for the admission of e.
 func (e *Engine) GetRuntime() Runtime { return e.runtime }
 
-// admitTransaction returns the slot of a transaction with options, which may be 0 if it has borrowed one.
+// admitTransaction returns the slot of a transaction with options, or 0 if they have a Slot.
 func (e *Engine) admitTransaction(ctx context.Context, options *Options) (slot slotID, err error) {
 	if options.Slot != nil {
-		slot, options.Slot.id = options.Slot.id, 0
-		return slot, nil
+		return 0, nil
 	}
 	return e.getAdmission(options).admit(ctx, e.runtime, options.getMaxQueueDelay())
 }
-
-// DescribeRequest tells the servers' schedulers, through a foreground request, how many transactions are running.
-func (e *Engine) DescribeRequest(request *wire.Request) { e.runtime.describeRequest(request) }
-
-// ObserveResponse passes the limit in the response to such a request to the admission.
-func (e *Engine) ObserveResponse(response *wire.Response) { e.runtime.observeResponse(response, 0) }

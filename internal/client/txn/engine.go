@@ -44,7 +44,7 @@ type Options struct {
 	// Sequence, unless it is nil, serves the reads of the first run, and may take that run.
 	Sequence Sequence
 	// Slot, unless it is nil, replaces the transaction's own admission.
-	Slot *Slot
+	Slot Slot
 	// Priority, unless it is 0, is the cluster time at which the transaction first started, on another server.
 	Priority uint64
 	// Tag identifies the transaction to the Runtime, in CallOptions.Members.
@@ -133,6 +133,7 @@ func (e *Engine) Run(ctx context.Context, options Options, function func(*Tx) er
 	trace.setPhase(phaseFunction)
 	t := e.newTx(ctx, &options)
 	t.trace, t.id = trace, e.runtime.DrawRandom()|1
+	t.externalSlot = options.Slot
 	t.slot.Store(slot)
 	defer t.finish()
 	for {

@@ -95,7 +95,11 @@ func (h *Frontend) admitRequest(op *operation, request *wire.Request) {
 	isUnderLock := h.locks.isUnderLock(request)
 	if op.priority = h.admission.choosePriority(op, request, isUnderLock); op.priority == foreground {
 		op.isBulkWrite = s.detectBulkWrite(request.GetCommit(), h.process.Now)
-		s.schedule.RecordRequest(request, s.requestCount)
+		if s.principal == WorkerPrincipal {
+			h.process.Scheduler.RecordCallRequest(op.cost)
+		} else {
+			s.schedule.RecordRequest(request, s.requestCount)
+		}
 	}
 	switch failure := h.admission.admit(op); {
 	case failure != nil:

@@ -3,6 +3,7 @@ package node
 import (
 	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/scheduler"
 )
 
 // FunctionCatalog is the server's list of deployed functions in a cluster below version 3. Every batch carries its
@@ -41,6 +42,9 @@ func (n *Node) FindVotedVersion(shard uint32, keyHash uint64) uint64 {
 func (n *Node) InspectCall(shard uint32, id wire.AttemptID) (isLeader, isRefused bool) {
 	return n.shards.InspectCall(shard, id)
 }
+
+// GetCallLoad implements callworker.Replicas. It too may be called from any goroutine.
+func (n *Node) GetCallLoad() scheduler.CallLoad { return n.process.Scheduler.GetCallLoad() }
 
 // FlushClient handles the queued inputs, and passes one client's responses to Environment.SendToClient. A flush must
 // follow. What a client inside the server sends in between joins that flush.

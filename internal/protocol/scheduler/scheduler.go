@@ -57,6 +57,7 @@ type Scheduler struct {
 	rate    rateController
 	limiter limiter
 	gate    gate
+	calls   callMeter
 	peers   peerTable
 	repair  repairState
 	memory  commitMemory
@@ -143,6 +144,7 @@ func (s *Scheduler) Run(now time.Duration, clusterTime uint64) {
 	elapsed := now - s.now
 	s.now, s.clusterTime = now, clusterTime
 	s.limiter.recordIteration(elapsed)
+	s.calls.recordIteration(elapsed)
 	s.rate.advance(elapsed, clusterTime)
 	s.gate.beginFlush(elapsed)
 	s.runFanOuts()
@@ -181,6 +183,7 @@ func (s *Scheduler) Tick(syncLatency time.Duration) {
 	s.rate.updateSlowdown(s.now)
 	s.rate.adjust(s.now, s.peers.computeClusterSlowdown(s.now, s.rate.slowdown))
 	s.limiter.adjust(s.now, s.gate.getWait(), syncLatency)
+	s.calls.syncLatency.Store(int64(syncLatency))
 	s.usage.advance(s.now)
 	s.dropOverdueTasks()
 }

@@ -26,7 +26,7 @@ type call struct {
 	reply    func(*wire.Response)
 	deadline time.Duration
 	function Function // nil until the first run
-	slot     txn.Slot
+	slot     slot
 	isShed   bool // the worker has refused it because of an overload
 
 	wasLeader      bool // of request.Shard, at the last run
@@ -67,7 +67,7 @@ func (c *call) buildOptions(sequence txn.Sequence) txn.Options {
 // finishCall answers c, whose transaction has ended with err. Unless the response has CODE_IN_DOUBT, it tells whether
 // the call has committed.
 func (w *Worker) finishCall(c *call, err error) {
-	w.engine.ReleaseSlot(&c.slot)
+	c.slot.finish(err == nil || convertFunctionError(err) != nil)
 	if c.reply(c.buildResponse(err)); c.function != nil {
 		c.function.Release()
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/scheduler"
 )
 
 // idleServer leads one shard, which has every key and accepts every commit. A blocking request makes it panic.
@@ -39,6 +40,7 @@ func (*idleServer) FindVotedVersion(uint32, uint64) uint64          { return 0 }
 func (*idleServer) InspectCall(uint32, wire.AttemptID) (bool, bool) { return true, false }
 func (*idleServer) ChargeResponse(int) error                        { return nil }
 func (*idleServer) ChargeCopy(int) error                            { return nil }
+func (*idleServer) GetCallLoad() scheduler.CallLoad                 { return scheduler.CallLoad{} }
 func (*idleServer) Release()                                        {}
 
 func (s *idleServer) ReadConcurrently(_ uint32, key string, _, _ uint64, memory *buffer.Arena, item *wire.Item) bool {

@@ -65,7 +65,7 @@ func (q *queue) addCall(c *call) {
 	now := q.lock()
 	defer q.unlock()
 	if q.sequencer.CountWaiting(c.request.Key) >= maxSlotsPerQueue {
-		q.worker.engine.ReleaseSlot(&c.slot)
+		c.slot.Release()
 	}
 	q.sequencer.Add(&c.sequenced, now)
 }

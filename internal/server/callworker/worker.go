@@ -13,9 +13,9 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
-	"github.com/dalmoor-freight/qgraph/internal/base/workcost"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/net/auth"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/scheduler"
 )
 
 // Function is one version of a function. A call uses the same for all its runs.
@@ -35,6 +35,7 @@ type Replicas interface {
 	FindVotedVersion(shard uint32, keyHash uint64) uint64
 	// InspectCall reports whether the server leads shard, and whether that is known to refuse the call id.
 	InspectCall(shard uint32, id wire.AttemptID) (isLeader, isRefused bool)
+	GetCallLoad() scheduler.CallLoad
 }
 
 // Config connects a Worker to its server.
@@ -60,6 +61,7 @@ type Worker struct {
 	startTask func(func(context.Context))
 	submit    func(*wire.Request, func(*wire.Response))
 	engine    *txn.Engine
+	admission admission
 	queues    []queue // by shard
 
 	retainsChanges atomic.Bool // as of the last batch's response
@@ -71,7 +73,7 @@ func New(config Config) *Worker {
 		runtime: config.Runtime, replicas: config.Replicas, acquire: config.AcquireFunction, startTask: config.StartTask,
 		submit: config.Submit, engine: txn.NewEngine(recordingRuntime{config.Runtime}), queues: make([]queue, config.ShardCount),
 	}
-	w.engine.SetMinLimit(workcost.MinCallLimit)
+	w.admission.worker, w.admission.limit = w, newConcurrencyLimit()
 	for shard := range w.queues {
 		w.queues[shard].worker, w.queues[shard].shard = w, uint32(shard)
 	}
@@ -89,15 +91,13 @@ var (
 // StartCall runs request, which has passed wire.CheckCall, and does not block. Any goroutine may then call reply,
 // once. reply must neither block nor use w.
 func (w *Worker) StartCall(request *wire.CallRequest, reply func(*wire.Response)) {
-	deadline := w.runtime.GetMonotonicTime() + request.GetTimeout()
-	w.admitCall(&call{request: request, reply: reply, deadline: deadline})
+	now := w.runtime.GetMonotonicTime()
+	w.admission.admitCall(&call{request: request, reply: reply, deadline: now + request.GetTimeout()}, now)
 }
 
-// submitRequest is Config.Submit for a request that counts for the admission of the calls.
+// submitRequest is Config.Submit that also takes the settings of the cluster from the response.
 func (w *Worker) submitRequest(request *wire.Request, done func(*wire.Response)) {
-	w.engine.DescribeRequest(request)
 	w.submit(request, func(response *wire.Response) {
-		w.engine.ObserveResponse(response)
 		w.engine.RecordIndexedPrefixes(response)
 		response.UpdateRetainsChanges(&w.retainsChanges)
 		done(response)

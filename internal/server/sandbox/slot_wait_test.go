@@ -9,6 +9,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/scheduler"
 	"github.com/dalmoor-freight/qgraph/internal/server/callworker"
 	"github.com/dalmoor-freight/qgraph/internal/testing/bubble"
 	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
@@ -52,6 +53,7 @@ func (*emptyServer) PostAcknowledgement(*wire.Acknowledge)           {}
 func (*emptyServer) GetClusterTime() uint64                          { return 1 }
 func (*emptyServer) DrawRandom() uint64                              { return 1 }
 func (*emptyServer) FindVotedVersion(uint32, uint64) uint64          { return 0 }
+func (*emptyServer) GetCallLoad() scheduler.CallLoad                 { return scheduler.CallLoad{} }
 func (*emptyServer) InspectCall(uint32, wire.AttemptID) (bool, bool) { return true, false }
 
 func (*emptyServer) ReadConcurrently(uint32, string, uint64, uint64, *buffer.Arena, *wire.Item) bool {

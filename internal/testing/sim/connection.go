@@ -11,6 +11,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/client/connpool"
 	"github.com/dalmoor-freight/qgraph/internal/net/auth"
 	"github.com/dalmoor-freight/qgraph/internal/net/transport"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/frontend"
 )
 
 var (
@@ -78,7 +79,9 @@ func (c *connection) receiveHello(v *server, dialedAt time.Duration) {
 		p.connections = append(p.connections, c)
 		c.id = uint32(len(p.connections))
 		identity := c.client.rights
-		identity.Principal = fmt.Sprint("client ", c.client.number)
+		if identity.Principal = fmt.Sprint("client ", c.client.number); c.client.ownProcess != nil {
+			identity.Principal = frontend.WorkerPrincipal
+		}
 		p.node.OpenSession(c.id, identity)
 		welcome := p.newWelcome()
 		arrival, _ := s.drawArrival(&c.responseLink) // a new link is not blocked

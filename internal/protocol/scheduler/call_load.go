@@ -1,0 +1,51 @@
+package scheduler
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+)
+
+// journal/call-admission.md explains the constants.
+const (
+	// Calls congest the event loop if an iteration exceeds targetQueueingDelay, and starts maxCallCostPerIteration for them.
+	// Below that cost, other work or a lack of CPU time has made it long, and fewer calls would not shorten it.
+	maxCallCostPerIteration = 4 * time.Millisecond
+	// callCongestionWindow is the time constant of the mean.
+	callCongestionWindow = 32 * time.Millisecond
+)
+
+// CallLoad is what the admission of a server's function calls knows about that server.
+type CallLoad struct {
+	// Congestion exceeds 1 while the requests of the calls make the event loop slow.
+	Congestion  float64
+	SyncLatency time.Duration
+}
+
+// callMeter measures the CallLoad in each iteration, so that an overload is known before its first commits end.
+type callMeter struct {
+	cost time.Duration // since the last iteration
+	// Any goroutine may read these.
+	congestionBits atomic.Uint64
+	syncLatency    atomic.Int64
+}
+
+// RecordCallRequest takes the cost of a foreground request of the call worker, which obeys no client's limit.
+func (s *Scheduler) RecordCallRequest(cost time.Duration) {
+	s.rate.requestedAt = s.now
+	s.calls.cost += cost
+}
+
+// GetCallLoad may be called from any goroutine.
+func (s *Scheduler) GetCallLoad() CallLoad {
+	return CallLoad{math.Float64frombits(s.calls.congestionBits.Load()), time.Duration(s.calls.syncLatency.Load())}
+}
+
+// recordIteration takes the time since the previous flush.
+func (m *callMeter) recordIteration(elapsed time.Duration) {
+	const maxCongestion = 4
+	congestion := min(divide(elapsed, targetQueueingDelay), divide(m.cost, maxCallCostPerIteration), maxCongestion)
+	mean := math.Float64frombits(m.congestionBits.Load())
+	m.congestionBits.Store(math.Float64bits(mean + (congestion-mean)*divide(elapsed, elapsed+callCongestionWindow)))
+	m.cost = 0
+}
