@@ -28,12 +28,15 @@ var callPool = sync.Pool{New: func() any { return &call{done: make(chan struct{}
 
 // CallRaw sends one request on c, without retries. The caller checks Response.Failure.
 func (c *Connection) CallRaw(ctx context.Context, request *wire.Request) (*wire.Response, error) {
-	response, _, err := c.call(ctx, request, nil)
+	response, _, err := c.call(ctx, request, txn.CallOptions{})
 	return response, err
 }
 
-func (c *Connection) call(ctx context.Context, request *wire.Request, buffer *txn.ResponseBuffer) (response *wire.Response, sent bool, err error) {
-	started, err := c.startCall(request, buffer)
+func (c *Connection) call(ctx context.Context, request *wire.Request, options txn.CallOptions) (response *wire.Response, sent bool, err error) {
+	if err := options.Ticket.EnterWindow(c.server, request); err != nil {
+		return nil, false, err
+	}
+	started, err := c.startCall(request, options.Buffer)
 	if err != nil {
 		return nil, false, err
 	}
@@ -76,6 +79,9 @@ func (c *call) wait(ctx context.Context) (*wire.Response, error) {
 	if err != nil {
 		connection.stream.Close()
 		return nil, txn.ErrConnectionLost
+	}
+	if response.IsSaturated {
+		connection.avoidedUntil.Store(int64(connection.pool.environment.GetMonotonicTime() + idleTimeout))
 	}
 	return response, nil
 }

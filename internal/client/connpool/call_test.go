@@ -33,7 +33,7 @@ func TestCallEndsWithItsContext(t *testing.T) {
 					time.AfterFunc(timeout, cancel)
 				}
 				startedAt := time.Now()
-				_, sent, err := c.call(ctx, &wire.Request{Operation: &wire.Request_Routes{Routes: true}}, new(txn.ResponseBuffer))
+				_, sent, err := c.call(ctx, &wire.Request{Operation: &wire.Request_Routes{Routes: true}}, txn.CallOptions{Buffer: new(txn.ResponseBuffer)})
 				if delay := time.Since(startedAt); !sent || err == nil || !errors.Is(err, ctx.Err()) || delay != test.expectedDelay {
 					t.Errorf("got error %v after %v (sent: %t), expected the context's after %v", err, delay, sent, test.expectedDelay)
 				}

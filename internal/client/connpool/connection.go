@@ -46,6 +46,9 @@ type Connection struct {
 	isProbed                 atomic.Bool // a ping is unanswered
 	isUnhealthySessionServer atomic.Bool // as of the last batch
 
+	// Until this monotonic time, the server has reported saturation too recently for work that another can do.
+	avoidedUntil atomic.Int64
+
 	receiveState
 	batchState
 }

@@ -143,7 +143,7 @@ func (p *Pool) Call(
 		return nil, false, txn.NewClusterChangedError(options.ClusterID, c.sessionServer.ClusterID)
 	}
 	if options.Detour != "" {
-		return p.findDetourConnection(c, options.Detour).call(ctx, request, options.Buffer)
+		return p.findDetourConnection(c, options.Detour).call(ctx, request, options)
 	}
 	return p.routeCall(ctx, c, request, options)
 }

@@ -1,6 +1,7 @@
 package connpool
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 
@@ -26,9 +27,17 @@ func newRouteTable(routes *wire.Routes, clusterID uint64, shardCount uint32) *ro
 	return &routeTable{routes, clusterID, make([]atomic.Pointer[Connection], len(routes.GetAddresses()))}
 }
 
+// isAvoided reports whether server has recently reported saturation. 0 stands for the session server.
+func (r *routeTable) isAvoided(sessionServer *Connection, server uint32, now int64) bool {
+	if server == 0 || server == r.Self || int(server) > len(r.servers) {
+		return sessionServer.isAvoided(now)
+	}
+	return r.servers[server-1].Load().isAvoided(now)
+}
+
 // chooseServer returns the server that need not pass request on, or 0 if it knows none. isSplit is set for a read
 // that needs several leaders.
-func (r *routeTable) chooseServer(request *wire.Request) (server uint32, isSplit bool) {
+func (r *routeTable) chooseServer(request *wire.Request, isAvoided func(server uint32) bool) (server uint32, isSplit bool) {
 	shardCount := uint32(len(r.Leaders))
 	if shard, found := request.FindOnlyShard(shardCount); found {
 		return r.Leaders[shard], false
@@ -39,11 +48,12 @@ func (r *routeTable) chooseServer(request *wire.Request) (server uint32, isSplit
 		}
 		if r.ReplicaCount == 0 && len(commit.Parts) > 0 {
 			// The objects that join another group are usually among the others that the transaction has read.
-			if largest := slices.MaxFunc(commit.Parts, func(a, b *wire.Part) int { return len(a.Reads) - len(b.Reads) }); len(largest.Reads) > 1 {
-				return r.Leaders[largest.Shard], false
+			largest := slices.MaxFunc(commit.Parts, func(a, b *wire.Part) int { return len(a.Reads) - len(b.Reads) })
+			if leader := r.Leaders[largest.Shard]; len(largest.Reads) > 1 || isAvoided(0) && !isAvoided(leader) {
+				return leader, false
 			}
 		}
-		return r.chooseCoordinator(commit), false
+		return r.chooseCoordinator(commit, isAvoided), false
 	}
 	switch read := request.GetRead(); {
 	case read == nil || read.ThroughSessionServer || len(read.Keys) > maxSplitKeys:
@@ -69,8 +79,9 @@ func findMoveSource(commit *wire.Commit) (shard uint32, found bool) {
 	return 0, false
 }
 
-// chooseCoordinator returns a server outside the replica sets of commit, or 0. It prefers the session server.
-func (r *routeTable) chooseCoordinator(commit *wire.Commit) uint32 {
+// chooseCoordinator returns a server outside the replica sets of commit, or 0. It prefers one that is not avoided, and
+// among equals the session server.
+func (r *routeTable) chooseCoordinator(commit *wire.Commit, isAvoided func(server uint32) bool) uint32 {
 	serverCount := uint32(len(r.Addresses))
 	if r.ReplicaCount == 0 || serverCount == 0 || len(commit.Parts) > maxSplitKeys {
 		return 0
@@ -80,16 +91,21 @@ func (r *routeTable) chooseCoordinator(commit *wire.Commit) uint32 {
 			return slices.Contains(r.Replicas[part.Shard*r.ReplicaCount:][:r.ReplicaCount], server)
 		})
 	}
+	fallback := uint32(0)
 	if r.Self != 0 && !isReplica(r.Self) {
-		return r.Self
+		if fallback = r.Self; !isAvoided(r.Self) {
+			return r.Self
+		}
 	}
 	start := uint32(commit.AttemptNonce % uint64(serverCount))
 	for offset := range serverCount {
 		if server := (start+offset)%serverCount + 1; !isReplica(server) {
-			return server
+			if fallback = cmp.Or(fallback, server); !isAvoided(server) {
+				return server
+			}
 		}
 	}
-	return 0
+	return fallback
 }
 
 // isScattered reports whether request shows no sign of locality.

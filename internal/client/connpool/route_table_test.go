@@ -44,7 +44,7 @@ func TestRequestGoesToAServerThatNeedNotPassItOn(t *testing.T) {
 		"commit on the session server's shards": {newCommit(0, 1), 4, false},
 		"commit on all servers":                 {newCommit(0, 2), 0, false},
 	} {
-		if server, isSplit := routes.chooseServer(test.request); server != test.expectedServer || isSplit != test.isSplit {
+		if server, isSplit := routes.chooseServer(test.request, avoidNone); server != test.expectedServer || isSplit != test.isSplit {
 			t.Errorf("%s: got server %d with isSplit %t, expected %d and %t", name, server, isSplit, test.expectedServer, test.isSplit)
 		}
 	}
@@ -56,7 +56,7 @@ func TestMoveGoesToTheLeaderOfItsSourceIfAnyServerMayCoordinate(t *testing.T) {
 		Parts:        []*wire.Part{{Shard: 1, Reads: []*wire.Read{{Key: "truck"}}}, {Shard: 2, Reads: []*wire.Read{{Key: "shipment"}}}},
 		GroupChanges: []*wire.GroupChange{{Key: "shipment", Group: 1}},
 	}}}
-	if server, _ := routes.chooseServer(request); server != 3 || isScattered(request) {
+	if server, _ := routes.chooseServer(request, avoidNone); server != 3 || isScattered(request) {
 		t.Errorf("got server %d with isScattered %t, expected 3 and false", server, isScattered(request))
 	}
 }
@@ -67,8 +67,10 @@ func TestCommitGoesToTheLeaderOfItsLargestPartIfAnyServerMayCoordinate(t *testin
 		request := &wire.Request{Operation: &wire.Request_Commit{Commit: &wire.Commit{
 			Parts: []*wire.Part{{Shard: 1, Reads: make([]*wire.Read, 1)}, {Shard: 2, Reads: make([]*wire.Read, readCount)}},
 		}}}
-		if server, _ := routes.chooseServer(request); server != expectedServer {
+		if server, _ := routes.chooseServer(request, avoidNone); server != expectedServer {
 			t.Errorf("a commit whose largest part has %d reads goes to server %d, expected %d", readCount, server, expectedServer)
 		}
 	}
 }
+
+func avoidNone(uint32) bool { return false }

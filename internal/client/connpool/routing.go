@@ -3,6 +3,7 @@ package connpool
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -118,6 +119,8 @@ func (p *Pool) findConnection(sessionServer *Connection, routes *routeTable, ser
 	return direct
 }
 
+func (c *Connection) isAvoided(now int64) bool { return c != nil && now < c.avoidedUntil.Load() }
+
 // routeCall sends request to the server that answers it soonest.
 func (p *Pool) routeCall(ctx context.Context, sessionServer *Connection, request *wire.Request, options txn.CallOptions) (response *wire.Response, sent bool, err error) {
 	now := int64(p.environment.GetMonotonicTime())
@@ -139,31 +142,37 @@ func (p *Pool) routeCall(ctx context.Context, sessionServer *Connection, request
 	case routes == nil:
 	case options.LeaderLocation != 0:
 		chosen = p.findConnection(sessionServer, routes, routes.Leaders[wire.DecodeLocation(options.LeaderLocation, 0)], true)
-	case !prefersSessionServer:
-		server, isSplit := routes.chooseServer(request)
-		chosen = p.findConnection(sessionServer, routes, server, false)
+	case !prefersSessionServer || sessionServer.isAvoided(now):
+		isAvoided := func(server uint32) bool { return routes.isAvoided(sessionServer, server, now) }
+		server, isSplit := routes.chooseServer(request, isAvoided)
 		if isSplit {
-			if response := p.readFromLeaders(ctx, sessionServer, routes, request.GetRead()); response != nil {
-				return response, true, nil
-			}
+			server = routes.Leaders[request.GetRead().FindShard(0, uint32(len(routes.Leaders)))]
+		}
+		if prefersSessionServer && isAvoided(server) { // saturated servers need the larger batches most
+			break
+		}
+		if !isSplit {
+			chosen = p.findConnection(sessionServer, routes, server, false)
+		} else if response := p.readFromLeaders(ctx, sessionServer, routes, request.GetRead()); response != nil {
+			return response, true, nil
 		}
 	}
 	if chosen != nil && chosen != sessionServer && ctx.Err() == nil {
 		_, _, isAttempt := request.FindAttempt()
-		if response, sent, err = p.callDirect(ctx, chosen, request, options.Buffer); response != nil || sent && isAttempt {
+		if response, sent, err = p.callDirect(ctx, chosen, request, options); response != nil || sent && isAttempt || errors.Is(err, txn.ErrWindowFull) {
 			return response, sent, err
 		}
 	}
 	if err := ctx.Err(); err != nil {
 		return nil, sent, err
 	}
-	return sessionServer.call(ctx, request, options.Buffer)
+	return sessionServer.call(ctx, request, options)
 }
 
 // callDirect calls a server other than the session server. If that reports a shard unavailable, a commit's
 // response says that it should be retried, and a read has none.
-func (p *Pool) callDirect(ctx context.Context, c *Connection, request *wire.Request, buffer *txn.ResponseBuffer) (response *wire.Response, sent bool, err error) {
-	response, sent, err = c.call(ctx, request, buffer)
+func (p *Pool) callDirect(ctx context.Context, c *Connection, request *wire.Request, options txn.CallOptions) (response *wire.Response, sent bool, err error) {
+	response, sent, err = c.call(ctx, request, options)
 	if p.pauseIfUnavailable(response) {
 		if _, _, isAttempt := request.FindAttempt(); !isAttempt {
 			return nil, sent, nil

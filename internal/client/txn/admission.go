@@ -15,7 +15,7 @@ import (
 
 // journal/admission.md explains the constants.
 const (
-	// The lowest limit that any server grants applies for limitLifetime. The limit may then double.
+	// The lowest limit that is granted applies for limitLifetime. The limit may then double.
 	limitLifetime = 25 * time.Millisecond
 	// The limit rises if no server has granted one for silenceTimeout.
 	silenceTimeout        = 2 * timeouts.Poll

@@ -1,7 +1,10 @@
 package txn
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +18,7 @@ import (
 type admissionRuntime struct {
 	Runtime
 	admission *admission
+	grants    grantTable
 	sequence  atomic.Uint32
 	// refusalExcess is the number of refusals by saturated servers less that of other responses, within bounds.
 	refusalExcess atomic.Int32
@@ -32,8 +36,13 @@ func (r *admissionRuntime) Call(
 		return r.Runtime.Call(ctx, request, options)
 	}
 	r.describeRequest(request)
-	if response, sent, err = r.Runtime.Call(ctx, request, options); err == nil {
-		r.observeResponse(response, request.MaxQueueDelayMs)
+	switch response, sent, err = r.Runtime.Call(ctx, request, options); {
+	case err == nil && options.Ticket != nil:
+		r.observeResponse(options.Ticket.server, response, request.MaxQueueDelayMs)
+	case err == nil:
+		r.observeResponse(0, response, request.MaxQueueDelayMs)
+	case errors.Is(err, ErrWindowFull):
+		r.sequence.Add(math.MaxUint32) // the servers would count the request as one to another server
 	}
 	return response, sent, err
 }
@@ -56,21 +65,37 @@ func (r *admissionRuntime) recordOutcome(isRefused bool) bool {
 	return isRefused
 }
 
-func (r *admissionRuntime) observeResponse(response *wire.Response, maxQueueDelayMs uint32) {
+func (r *admissionRuntime) observeResponse(server uint32, response *wire.Response, maxQueueDelayMs uint32) {
+	now := r.GetMonotonicTime()
 	if maxQueueDelayMs != 0 && r.recordOutcome(response.Failure.GetIsSaturated()) {
-		r.admission.recordServerRefusal(r.GetMonotonicTime(), time.Duration(maxQueueDelayMs)*time.Millisecond)
+		refusing := r.admission
+		if window := r.grants.findWindow(server); window != nil {
+			refusing = window.admission
+		}
+		refusing.recordServerRefusal(now, time.Duration(maxQueueDelayMs)*time.Millisecond)
 	}
-	if limit := response.TransactionLimit; limit != 0 {
-		r.admission.obeyLimit(r.GetMonotonicTime(), int64(limit), response.IsSaturated)
+	if response.TransactionLimit != 0 {
+		limit, isSaturated := r.grants.recordGrant(now, server, response)
+		r.admission.obeyLimit(now, limit, isSaturated)
 	}
 }
 
 // callServer is Runtime.Call. A large or background request may wait in its server, so it holds no foreground slot.
+// After a wait in a window, a commit gets ErrWindowFull, because its attempt needs a new timestamp.
 func (t *Tx) callServer(request *wire.Request, options CallOptions) (response *wire.Response, sent bool, err error) {
 	runtime := t.engine.runtime
 	request.IsBackground = t.options.IsBackground
-	if !request.IsBackground && !workcost.IsLarge(request, workcost.EstimateRequestCost(request), workcost.LargeCost) {
+	isSmall := !request.IsBackground && !workcost.IsLarge(request, workcost.EstimateRequestCost(request), workcost.LargeCost)
+	// Others wait for a transaction that has an advisory lock, or runs a call.
+	t.ticket.runtime, t.ticket.isExempt = runtime, !isSmall || t.lock != nil || t.member != nil || t.options.Slot != nil
+	if options.Ticket = &t.ticket; isSmall {
 		request.MaxQueueDelayMs = t.chooseRequestQueueDelayMs()
+		if response, sent, err = runtime.Call(t.ctx, request, options); !errors.Is(err, ErrWindowFull) {
+			return response, sent, err
+		}
+		if err = t.waitForWindow(); err != nil || request.GetCommit() != nil {
+			return nil, sent, cmp.Or(err, ErrWindowFull)
+		}
 		return runtime.Call(t.ctx, request, options)
 	}
 	if !request.IsBackground && (t.slot.Load() != 0 || t.options.Slot != nil) {
@@ -104,10 +129,12 @@ type admissionTicket struct {
 	externalSlot   Slot          // Options.Slot
 	hasSentRequest bool          // only the transaction's own goroutine uses this
 	slot           atomic.Uint64 // a slotID
+	ticket         Ticket        // only its own goroutine uses this, except for leaveWindow
 }
 
 // releaseSlot lets another transaction start while this one waits, until resumeSlot.
 func (t *admissionTicket) releaseSlot() {
+	t.ticket.leaveWindow(t.clock)
 	if t.externalSlot != nil {
 		t.externalSlot.Release()
 	} else {

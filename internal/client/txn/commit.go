@@ -118,6 +118,8 @@ func (t *Tx) commit() error {
 	switch {
 	case isInDoubt:
 		err = t.resolveAttempt(newAttempt(t.sessionServer.ClusterID, commit), sentAt)
+	case errors.Is(err, ErrWindowFull):
+		return t.commit()
 	case errors.Is(err, ErrConnectionLost):
 		err = cmp.Or(t.backOffAfterFailover(), errConflict)
 	case err != nil:

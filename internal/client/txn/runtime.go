@@ -39,6 +39,8 @@ type CallOptions struct {
 	Lock uint64
 	// Detour, unless it is empty, is a result of Runtime.FindDetour. The request goes there if possible.
 	Detour string
+	// Ticket may be nil. A Runtime that chooses among servers calls its EnterWindow.
+	Ticket *Ticket
 	// Buffer may be nil, and the Runtime need not use it.
 	Buffer *ResponseBuffer
 	// Members lists, in serial order, the transactions that a commit or a final validation carries. It is empty

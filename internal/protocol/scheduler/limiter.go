@@ -20,10 +20,6 @@ const (
 
 	// minDemand is the number of transactions per server that is never the cause of congestion.
 	minDemand = 32
-	// A server that gets the fraction f of a client's requests lowers its limit by at most maxReductionFactor * f of its
-	// running transactions. A client obeys the lowest limit, and one slow server of a hundred must not stop the others' work.
-	// If many are saturated, their reductions add up.
-	maxReductionFactor = 8
 	// minBackgroundLimit is the same for the cost of the background requests in progress.
 	minBackgroundLimit = 100 * time.Millisecond
 )
@@ -134,8 +130,7 @@ func (l *limiter) recordDemand(d *clientDemand, request *wire.Request, pendingCo
 }
 
 func (l *limiter) computeLimit(d *clientDemand) uint32 {
-	lowestLimit := max(float64(d.runningCount)*(1-maxReductionFactor*d.getFraction()), workcost.MinLimit)
-	limit := uint32(min(max(l.share/d.getFraction()+0.5, lowestLimit), math.MaxUint16))
+	limit := uint32(min(max(l.share/d.getFraction()+0.5, workcost.MinLimit), math.MaxUint16))
 	if !l.isSaturated { // its running transactions may all be waiting for something else
 		limit = max(limit, d.runningCount+workcost.MinLimit, workcost.InitialLimit)
 	}

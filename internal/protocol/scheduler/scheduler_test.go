@@ -181,12 +181,11 @@ func saturateServer(sequenceStep uint32) (response *wire.Response) {
 	return response
 }
 
-func TestSaturatedServerLowersALimitByItsFractionOfTheRequests(t *testing.T) {
-	if response := saturateServer(5); !response.IsSaturated || response.TransactionLimit > 10 {
-		t.Errorf("one of 5 servers has sent %v, expected saturation and a limit of at most 10", response)
-	}
-	if response := saturateServer(100); !response.IsSaturated || response.TransactionLimit < 900 || response.TransactionLimit > 950 {
-		t.Errorf("one of 100 servers has sent %v, expected saturation and a limit of 900 to 950", response)
+func TestSaturatedServerGrantsTheSameShareAtAnyFractionOfTheRequests(t *testing.T) {
+	for _, serverCount := range []uint32{5, 100} {
+		if response := saturateServer(serverCount); !response.IsSaturated || response.TransactionLimit > 2*serverCount {
+			t.Errorf("one of %d servers has sent %v, expected saturation and a limit of at most %d", serverCount, response, 2*serverCount)
+		}
 	}
 }
 

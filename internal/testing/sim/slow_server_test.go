@@ -8,7 +8,6 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // startPlacedCluster returns idle servers with F=2 and the production placement.
@@ -63,7 +62,7 @@ func (c *depotCluster) connectClient() (*client, *server) {
 func TestSlowServerDoesNotLimitTransactionsOnOtherServers(t *testing.T) {
 	t.Parallel()
 	const warmUp, duration = 2 * time.Second, 2 * time.Second
-	knownbug.ExpectFailure(t, checkAfterControl(t, func(isSlow bool) error {
+	err := checkAfterControl(t, func(isSlow bool) error {
 		c := startPlacedCluster(t, 10, 10, 20*time.Millisecond)
 		large, sessionServer := c.connectClient()
 		slow := c.listOtherServers(sessionServer)[0]
@@ -83,13 +82,16 @@ func TestSlowServerDoesNotLimitTransactionsOnOtherServers(t *testing.T) {
 		healthy := c.startClientStream("healthy", []*client{large}, 500, duration, drawHealthy)
 		c.advance(duration + hotTimeout)
 		return checkLatencies(healthy, 300*time.Millisecond)
-	}))
+	})
+	if err != nil {
+		t.Error(err)
+	}
 }
 
 func TestSlowSessionServerDoesNotLimitTransactionsOnOtherServers(t *testing.T) {
 	t.Parallel()
 	const warmUp, duration, rate = 2 * time.Second, time.Second, 2000
-	knownbug.ExpectFailure(t, checkAfterControl(t, func(isSlow bool) error {
+	err := checkAfterControl(t, func(isSlow bool) error {
 		c := startPlacedCluster(t, 10, 10, 20*time.Millisecond)
 		large, sessionServer := c.connectClient()
 		c.loadClients = []*client{large}
@@ -102,5 +104,8 @@ func TestSlowSessionServerDoesNotLimitTransactionsOnOtherServers(t *testing.T) {
 		healthy := c.startStream("healthy", rate, duration, drawHealthy)
 		c.advance(duration + hotTimeout)
 		return checkLatencies(healthy, 300*time.Millisecond)
-	}))
+	})
+	if err != nil {
+		t.Error(err)
+	}
 }
