@@ -18,6 +18,10 @@ const (
 	busyConflictFraction = 0.015
 	busyQueueingDelay    = 700 * time.Microsecond
 
+	// Load lengthens all iterations of the event loop. A host that takes the core away lengthens a few, between many short
+	// ones, and less load would not shorten those. So the delay is at most maxIterationSpread times the mean iteration.
+	maxIterationSpread = 4
+
 	// minDemand is the number of transactions per server that is never the cause of congestion.
 	minDemand = 32
 	// minBackgroundLimit is the same for the cost of the background requests in progress.
@@ -50,7 +54,9 @@ type limiter struct {
 
 type limiterWindow struct {
 	startedAt, endsAt   time.Duration
-	squaredIterationSum float64
+	iterationCount      int
+	iterationSum        time.Duration // of the busy iterations
+	squaredIterationSum float64       // likewise
 	demand, topDemand   float64
 	commits             latencySum
 	conflictCount       int
@@ -81,7 +87,8 @@ func (s *Scheduler) CountInput() { s.limiter.inputCount++ }
 // inputs mean that it has been busy or has waited for a core.
 func (l *limiter) recordIteration(elapsed time.Duration) {
 	const minBusyInputCount = 3
-	if l.inputCount >= minBusyInputCount {
+	if l.window.iterationCount++; l.inputCount >= minBusyInputCount {
+		l.window.iterationSum += elapsed
 		l.window.squaredIterationSum += float64(elapsed) * float64(elapsed)
 	}
 	l.inputCount = 0
@@ -145,7 +152,8 @@ func (l *limiter) adjust(now, gateWait, syncLatency time.Duration) {
 	}
 	latency := w.commits.getMean()
 	l.window = limiterWindow{startedAt: now, endsAt: now + min(max(latency, timeouts.Poll), timeouts.Stall)}
-	windowDelay := time.Duration(w.squaredIterationSum / float64(now-w.startedAt))
+	meanIteration := w.iterationSum / time.Duration(max(w.iterationCount, 1))
+	windowDelay := min(time.Duration(w.squaredIterationSum/float64(now-w.startedAt)), maxIterationSpread*meanIteration)
 	l.queueingDelay, l.lastWindowDelay = min(windowDelay, l.lastWindowDelay), windowDelay
 
 	delay := l.queueingDelay + gateWait/3

@@ -162,6 +162,31 @@ func TestLimitFallsOnlyWithLastingQueueingOrConflictsAmongManyTransactions(t *te
 	}
 }
 
+// The server has no core for stall, catches up, and then runs iterations of 0.2 ms until it has run for as long.
+func TestStallsBetweenShortIterationsAreNoCongestion(t *testing.T) {
+	for _, stall := range []time.Duration{20 * time.Millisecond, 50 * time.Millisecond, 90 * time.Millisecond} {
+		s := New()
+		client := s.NewClient("", "")
+		for index, now, runTime := uint32(0), time.Duration(0), time.Duration(0); now < 5*time.Second; index++ {
+			iteration := 200 * time.Microsecond
+			if runTime == 0 {
+				iteration, now = stall/3, now+stall
+			}
+			if now, runTime = now+iteration, runTime+iteration; runTime >= stall {
+				runTime = 0
+			}
+			for range 4 {
+				s.CountInput()
+			}
+			s.Run(now, 0)
+			client.RecordRequest(&wire.Request{RunningCount: 1000, Sequence: index % workcost.SequenceModulus}, 0)
+			if s.Tick(0); s.limiter.isSaturated {
+				t.Fatalf("stalls of %v have saturated the server after %v, expected no saturation", stall, now)
+			}
+		}
+	}
+}
+
 // saturateServer returns the response to a client with 1,000 running transactions that sends every sequenceStep-th request
 // to a server with long iterations.
 func saturateServer(sequenceStep uint32) (response *wire.Response) {
