@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -106,6 +107,34 @@ func TestSlowSessionServerDoesNotLimitTransactionsOnOtherServers(t *testing.T) {
 		return checkLatencies(healthy, 300*time.Millisecond)
 	})
 	if err != nil {
+		t.Error(err)
+	}
+}
+
+// Most of the client's requests are for the saturated server, whose grants must neither be ignored nor limit the others.
+func TestSaturatedServerWithMostRequestsIsProtectedAndLimitsNoOther(t *testing.T) {
+	t.Parallel()
+	const warmUp, duration, hotRate, maxRequestCount = 2 * time.Second, time.Second, 2000, 80
+	c := startPlacedCluster(t, 10, 10, 20*time.Millisecond)
+	large, sessionServer := c.connectClient()
+	c.loadClients = []*client{large}
+	hot := c.listOtherServers(sessionServer)[0]
+	drawHealthy := c.drawRewritesOn(1, func(replicas []uint32) bool { return !slices.Contains(replicas, hot.id) })
+	c.stallPeriodically(hot, warmUp+duration+hotTimeout)
+	excess := c.startStream("hot", hotRate, warmUp+duration, c.drawRewritesOn(1, func(replicas []uint32) bool { return replicas[0] == hot.id }))
+	c.startStream("warm-up", hotRate/10, warmUp, drawHealthy)
+	c.advance(warmUp)
+	healthy := c.startStream("healthy", hotRate/10, duration, drawHealthy)
+	for end := c.now + duration; c.now < end; c.advance(duration / 20) {
+		if count := hot.processes[0].getStatus().Gauges["requests_in_progress"]; count > maxRequestCount {
+			t.Fatalf("the saturated server has %d requests in progress, expected at most %d", count, maxRequestCount)
+		}
+	}
+	if c.advance(hotTimeout); len(excess.latencies) < hotRate/2 || !errors.Is(excess.lastError, txn.ErrOverloaded) {
+		t.Errorf("the saturated server has committed %d transactions, with the last error %v; expected at least %d and ErrOverloaded",
+			len(excess.latencies), excess.lastError, hotRate/2)
+	}
+	if err := checkLatencies(healthy, 100*time.Millisecond); err != nil {
 		t.Error(err)
 	}
 }
