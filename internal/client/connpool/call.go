@@ -18,6 +18,7 @@ type call struct {
 	buffer         *txn.ResponseBuffer
 	size           int
 	lockMember     uint64 // of a wire.LockRequest, or 0
+	isForWatch     bool
 	response       []byte // encoded; nil if the connection closed or the call was abandoned
 
 	connection *Connection
@@ -61,6 +62,7 @@ func (c *Connection) startCall(request *wire.Request, buffer *txn.ResponseBuffer
 	}
 	started := callPool.Get().(*call)
 	*started = call{done: started.done, buffer: buffer, size: size, lockMember: request.GetLock().GetMember(), connection: c}
+	started.isForWatch = request.GetWatch() != nil || request.GetRead().GetThroughSessionServer() || request.GetScan().GetThroughSessionServer()
 	err := c.enqueue(started, request)
 	c.pool.startTicks()
 	return started, err
@@ -108,7 +110,7 @@ func (c *Connection) abandonCall(abandoned *call) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.pending[abandoned.id] == abandoned {
-		substitute := &call{size: abandoned.size}
+		substitute := &call{size: abandoned.size, isForWatch: abandoned.isForWatch}
 		if abandoned.lockMember != 0 {
 			substitute.handleResponse = c.releaseAbandonedGrant
 		}

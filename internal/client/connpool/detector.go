@@ -104,16 +104,30 @@ func (p *Pool) judgeLocked(c *Connection) {
 	}
 }
 
-// requestReportLocked pings a server other than that of late. If late is the only connection, it seeks a standby.
+// requestReportLocked pings a server other than that of late. If late is the only connection, it seeks a standby. A late
+// standby suggests that all servers are slow, so it then waits until one of the two has failed.
 func (p *Pool) requestReportLocked(late *Connection) {
 	others := slices.DeleteFunc(slices.Clone(p.connections), func(c *Connection) bool {
 		return !c.isResponsive.Load()
 	})
 	if len(others) > 0 {
 		p.probeLocked(others[p.random.IntN(len(others))])
-	} else if late == p.sessionServer.Load() {
+	} else if late == p.sessionServer.Load() && p.standby == nil && !late.servesOnlyWatches() {
 		p.seekSuccessorLocked(late)
 	}
+}
+
+// servesOnlyWatches reports whether c has pending calls, and all are those of watchers. Each of a server's thousands of
+// watchers calls once a second, so all of them notice a short stall. Their dials would prolong it.
+func (c *Connection) servesOnlyWatches() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, pending := range c.pending { // the order has no effect
+		if !pending.isForWatch {
+			return false
+		}
+	}
+	return len(c.pending) > 0
 }
 
 // handleHealth takes a batch of c that answers a ping, or that has news about any server. newlyListed has the

@@ -1,6 +1,7 @@
 package connpool
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,9 @@ const (
 	maxMoveCandidates = 5
 	// Up to maxSpareAddresses at which no process listens do not count, because their dials cost no handshake.
 	maxSpareAddresses = 10
+	// These bound the limit of a search's unanswered dials. After two servers have failed, minDialLimit dials reach another.
+	// After a third have, maxDialLimit dials do so for 99% of the clients.
+	minDialLimit, maxDialLimit = 2, 4
 )
 
 var errNoAnswer = fmt.Errorf("none has answered for %v", timeouts.Outage)
@@ -71,10 +75,13 @@ func (p *Pool) startSearchAmongLocked(leaving *Connection, addresses []string) {
 }
 
 // widenSearchLocked follows the failure of the server that the search in progress is leaving: any other is better now.
-// The dials in progress continue.
+// The dials in progress continue, and their addresses come last.
 func (p *Pool) widenSearchLocked() {
 	s := p.search
-	s.addresses, s.spareAddresses, s.target.rejectsUnhealthySessionServer = p.listAddressesLocked(s.leaving), nil, false
+	addresses := p.listAddressesLocked(s.leaving)
+	dialed := slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return !p.isDialingLocked(address) })
+	s.addresses = append(slices.DeleteFunc(addresses, p.isDialingLocked), dialed...)
+	s.spareAddresses, s.target.rejectsUnhealthySessionServer = nil, false
 	p.startPassLocked()
 }
 
@@ -130,6 +137,11 @@ func (p *Pool) advanceSearchLocked() {
 		}
 		return
 	}
+	if p.isDialLimitReachedLocked() {
+		s.stagger = transport.MaxStagger
+		p.scheduleStepLocked(tickInterval, p.advanceSearchLocked)
+		return
+	}
 	p.dialLocked(s.addresses[s.dialCount], s.target)
 	s.dialCount++
 	if s.dialCount < len(s.addresses) {
@@ -143,6 +155,20 @@ func (p *Pool) advanceSearchLocked() {
 	} else if !s.target.rejectsUnhealthySessionServer {
 		p.scheduleRedialLocked()
 	}
+}
+
+// isDialLimitReachedLocked reports whether the next dial must wait, which it does only in the first timeouts.Settling of a
+// search that follows a session. If most servers are silent, probably all are slow, and each handshake slows them further.
+func (p *Pool) isDialLimitReachedLocked() bool {
+	s := p.search
+	if p.sessionServerSearch == nil || p.environment.GetMonotonicTime()-s.startedAt >= timeouts.Settling {
+		return false
+	}
+	if s.leaving != nil && s.leaving.servesOnlyWatches() {
+		return p.countDialedAddressesLocked() > 0
+	}
+	serverCount := cmp.Or(len(p.discovered), len(p.config.Addresses)) // includes the last session server
+	return p.countDialedAddressesLocked() >= min(max(serverCount/2, minDialLimit), maxDialLimit)
 }
 
 // scheduleRedialLocked repeats the failed dials of a pass that waits for silent servers. Otherwise one of those would
@@ -168,6 +194,17 @@ func (p *Pool) isDialingLocked(address string) bool {
 }
 
 func (c *Connection) isSearchDialLocked() bool { return c.state == stateDialing && !c.IsDirect() }
+
+// countDialedAddressesLocked counts a load balancer's address once, because all its dials may have reached one server.
+func (p *Pool) countDialedAddressesLocked() int {
+	isDialed := map[string]bool{}
+	for _, c := range p.connections {
+		if c.isSearchDialLocked() {
+			isDialed[c.address] = true
+		}
+	}
+	return len(isDialed)
+}
 
 func (p *Pool) cancelSearchDialsLocked() {
 	for _, c := range slices.Clone(p.connections) {

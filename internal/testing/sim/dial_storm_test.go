@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // A fifth of the clients need a new connection. Handshakes cost simulated servers no time, so the trigger stands for their
@@ -14,7 +13,7 @@ import (
 func TestClientsDoNotMultiplyTheirDialsWhileAllServersAreSlow(t *testing.T) {
 	t.Parallel()
 	const clientCount, maxDialCount, duration = 100, 200, 30 * time.Second
-	knownbug.ExpectFailure(t, checkAfterControl(t, func(areSlow bool) error {
+	err := checkAfterControl(t, func(areSlow bool) error {
 		c := startPlacedCluster(t, 5, 16, hotRoundTrip)
 		for index := range clientCount {
 			c.startBoard(txn.WatchOptions{Keys: []string{fmt.Sprint("truck/", index)}}, nil)
@@ -40,5 +39,8 @@ func TestClientsDoNotMultiplyTheirDialsWhileAllServersAreSlow(t *testing.T) {
 			return fmt.Errorf("the servers accepted %d dials of %d clients in %v, expected at most %d", dialCount, clientCount, duration, maxDialCount)
 		}
 		return nil
-	}))
+	})
+	if err != nil {
+		t.Error(err)
+	}
 }
