@@ -1,31 +1,29 @@
 package server
 
 import (
-	"syscall"
-	"time"
-
 	"github.com/dalmoor-freight/qgraph/internal/base/accrual"
 )
 
 // healthLog has what the log needs to explain a change of leaders.
 type healthLog struct {
 	loggedHealth healthReasons
-	tickCPUTime  time.Duration // of the process, at the last tick
+	loopMeter    loopMeter
 }
 
 // logHealth logs each change of the reasons for which the server takes no leadership.
 func (i *instance) logHealth() {
-	current := healthReasons{i.node.IsSlow(), i.node.IsCatchingUp(), i.isDegraded}
+	current := healthReasons{i.node.IsSlow(), i.node.IsStarved(), i.node.IsCatchingUp(), i.isDegraded}
 	if current != i.loggedHealth {
 		i.loggedHealth = current
 		delays := i.node.GetHealthDelays()
 		i.server.logger.Info("the server's ability to lead has changed",
-			"is_slow", current.isSlow, "is_catching_up", current.isCatchingUp, "loads_functions", current.loadsFunctions,
-			"nearest_round_trip", delays.NearestRoundTrip, "tick_lag", delays.TickLag, "storage_delay", delays.Storage, "sync_delay", delays.Sync)
+			"is_slow", current.isSlow, "is_starved", current.isStarved, "is_catching_up", current.isCatchingUp, "loads_functions", current.loadsFunctions,
+			"nearest_round_trip", delays.NearestRoundTrip, "tick_lag", delays.TickLag, "storage_delay", delays.Storage, "sync_delay", delays.Sync,
+			"stolen_delay", delays.Stolen)
 	}
 }
 
-type healthReasons struct{ isSlow, isCatchingUp, loadsFunctions bool }
+type healthReasons struct{ isSlow, isStarved, isCatchingUp, loadsFunctions bool }
 
 // logSilences logs the start and end of each suspicion of a replication peer.
 func (i *instance) logSilences() {
@@ -42,15 +40,12 @@ func (i *instance) logSilences() {
 
 // recordLoopStall follows each tick. A stall in which the process has used no CPU time was one of its machine.
 func (i *instance) recordLoopStall() {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for invalid arguments
-	lateness, cpuTime := i.node.GetTickLateness(), time.Duration(usage.Utime.Nano()+usage.Stime.Nano())
+	lateness := i.node.GetTickLateness()
 	if lateness > accrual.StallThreshold {
 		i.server.metrics.loopStalls.Add(1)
 		i.server.metrics.loopStallMicroseconds.Add(uint64(lateness.Microseconds()))
 	}
 	if lateness > 2*accrual.StallThreshold {
-		i.server.logger.Info("the event loop has stalled", "duration", lateness, "process_cpu_time", cpuTime-i.tickCPUTime)
+		i.server.logger.Info("the event loop has stalled", "duration", lateness, "process_cpu_time", i.loopMeter.tickCPUTime)
 	}
-	i.tickCPUTime = cpuTime
 }

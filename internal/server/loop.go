@@ -72,6 +72,9 @@ func (i *instance) runEventLoop() error {
 		start = i.getMonotonicTime()
 		i.node.SetTime(start)
 		isTickDue := start+paceInterval >= nextTick // a slightly early tick saves a wake-up
+		if isTickDue {
+			i.node.SetLoopTimes(i.loopMeter.measureTick(start, i.poller.TakeSleepTimes()))
+		}
 		if isTickDue && !i.io.isHeldByLoop {
 			// A helper that stalls must not make the peers look silent.
 			i.acquireIO()
@@ -110,7 +113,9 @@ func (i *instance) runEventLoop() error {
 func (i *instance) waitForInput(pauseEnd, deadline time.Duration) {
 	if i.canDelegateIO() {
 		i.io.release()
+		start := i.getMonotonicTime()
 		i.poller.WaitActively(func() bool { return !i.helpers.isPolling() || i.getMonotonicTime() >= deadline })
+		i.loopMeter.activeWaitTime += i.getMonotonicTime() - start
 		return
 	}
 	if !i.io.isHeldByLoop {

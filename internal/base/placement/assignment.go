@@ -31,6 +31,7 @@ type serverLoad struct {
 	zoneRank  int     // see rankZone
 	isLeaving bool    // must end without replicas
 	isDown    bool    // keeps its replicas, but receives none
+	isUnfit   bool    // see substitutes.go
 	load      float64 // the weight of its replicas
 	quota     float64 // its load in an even placement
 	peerCount int
@@ -47,6 +48,7 @@ func newAssignment(layout *wire.Layout, shardCount int, cluster Cluster) *assign
 		}
 		a.servers = append(a.servers, serverLoad{
 			id: server.Id, zone: zone, zoneRank: rankZone(layout, server.Zone), isLeaving: leaving[server.Id], isDown: !cluster.isLive(layout, server.Id),
+			isUnfit: cluster.IsUnfit[server.Id],
 		})
 		a.sharedShards = append(a.sharedShards, make([]int, len(layout.Servers)))
 	}

@@ -44,7 +44,8 @@ func NewLayout(clusterID uint64, servers []*wire.ServerInfo, shardCount, faultTo
 	leaders := a.fillRing()
 	a.balanceLoad(0)
 	a.limitPeers()
-	layout.Shards = a.orderSets(a.chooseLeaders(leaders, true))
+	firstChoices := a.chooseLeaders(leaders, true)
+	layout.Shards = a.orderSets(firstChoices, firstChoices)
 	return layout, nil
 }
 

@@ -7,10 +7,10 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
-// orderSets returns the replica sets in order of preference for leadership. The first choices are
-// leaders. The later choices of one server's shards
+// orderSets returns the replica sets in order of preference for leadership. They begin with
+// firstChoices, and then have the substitutes among leaders. The later choices of one server's shards
 // follow the preferred zones, and are spread, so that its failure adds little to each of its peers.
-func (a *assignment) orderSets(leaders []int) []*wire.ReplicaSet {
+func (a *assignment) orderSets(firstChoices, leaders []int) []*wire.ReplicaSet {
 	type choice struct{ predecessor, predecessorCount, server int }
 	choiceCounts := map[choice]int{}
 	sets := make([]*wire.ReplicaSet, len(a.sets))
@@ -18,7 +18,9 @@ func (a *assignment) orderSets(leaders []int) []*wire.ReplicaSet {
 		order := slices.Clone(a.sets[shard])
 		for position := range order {
 			next := leader
-			if position > 0 {
+			if position == 0 {
+				next = firstChoices[shard]
+			} else if !slices.Contains(order[position:], leader) {
 				next = slices.MinFunc(a.filterPreferred(order[position:]), func(x, y int) int {
 					return choiceCounts[choice{leader, position, x}] - choiceCounts[choice{leader, position, y}]
 				})
@@ -69,38 +71,50 @@ func (a *assignment) chooseLeaders(current []*wire.ReplicaSet, evensCounts bool)
 		hasMoved = false
 		stuckCounts := make([]int, len(a.servers))
 		for server := range a.servers {
-			hasMoved = len(ledShards[server]) > stuckCounts[server] && a.shedLeadership(ledShards, server, stuckCounts) || hasMoved
+			count := len(ledShards[server])
+			if count <= stuckCounts[server] {
+				continue
+			}
+			// Without a chain, no reached server has one either while it leads at most as many shards.
+			isShed, stuckServers := a.shedLeadership(ledShards, server, count-1, a.listCandidates)
+			for _, stuck := range stuckServers {
+				stuckCounts[stuck] = max(stuckCounts[stuck], count)
+			}
+			hasMoved = hasMoved || isShed
 		}
 	}
+	assignLeaders(leaders, ledShards)
+	return leaders
+}
+
+func assignLeaders(leaders []int, ledShards [][]int) {
 	for server, shards := range ledShards {
 		for _, shard := range shards {
 			leaders[shard] = server
 		}
 	}
-	return leaders
 }
 
-// shedLeadership looks for the shortest chain of leadership transfers from source to a server that leads at
-// least two shards fewer, and applies it. If there is none, no server that it has reached has one either while it leads
-// at most as many shards as source. stuckCounts records that number, by server.
-func (a *assignment) shedLeadership(ledShards [][]int, source int, stuckCounts []int) bool {
+// shedLeadership looks for the shortest chain of leadership transfers from source to a server that leads fewer than
+// maxCount shards, and applies it. If there is none, it returns the servers that it has reached.
+func (a *assignment) shedLeadership(ledShards [][]int, source, maxCount int, listCandidates func(shard int) []int) (isShed bool, stuckServers []int) {
 	type leadershipTransfer struct{ from, shard int }
 	reachedBy, isReached := make([]leadershipTransfer, len(a.servers)), make([]bool, len(a.servers))
 	isReached[source] = true
 	reached := []int{source}
 	for index := 0; index < len(reached); index++ {
 		server := reached[index]
-		if len(ledShards[server])+2 <= len(ledShards[source]) {
+		if len(ledShards[server]) < maxCount {
 			for ; server != source; server = reachedBy[server].from {
 				step := reachedBy[server]
 				position := slices.Index(ledShards[step.from], step.shard)
 				ledShards[step.from] = slices.Delete(ledShards[step.from], position, position+1)
 				ledShards[server] = append(ledShards[server], step.shard)
 			}
-			return true
+			return true, nil
 		}
 		for _, shard := range ledShards[server] {
-			for _, member := range a.listCandidates(shard) {
+			for _, member := range listCandidates(shard) {
 				if !isReached[member] && !a.servers[member].isLeaving {
 					isReached[member], reachedBy[member] = true, leadershipTransfer{from: server, shard: shard}
 					reached = append(reached, member)
@@ -108,8 +122,5 @@ func (a *assignment) shedLeadership(ledShards [][]int, source int, stuckCounts [
 			}
 		}
 	}
-	for _, server := range reached {
-		stuckCounts[server] = max(stuckCounts[server], len(ledShards[source]))
-	}
-	return false
+	return false, reached
 }

@@ -104,10 +104,10 @@ func (a *assignment) balanceLeaderLoad(leaders []int, loads []ShardLoad) {
 	b := a.newLoadBalancer(
 		func(shard int) float64 { return loads[shard].AccessRate },
 		func(shard int) []int { return leaders[shard : shard+1] })
-	b.mean *= float64(len(a.servers)) / float64(a.countCandidates())
+	b.mean *= float64(len(a.servers)) / float64(a.countFitCandidates())
 	isLeader := func(server, shard int) bool { return leaders[shard] == server }
 	b.shedLoad(leaderLimits, isLeader, func(shard, _, receiver int) bool {
-		if slices.Contains(a.listCandidates(shard), receiver) {
+		if slices.Contains(a.listFitCandidates(shard), receiver) && !a.servers[receiver].isDown && !a.servers[receiver].isLeaving {
 			leaders[shard] = receiver
 		}
 		return leaders[shard] == receiver

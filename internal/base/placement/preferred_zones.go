@@ -43,14 +43,14 @@ func (a *assignment) filterPreferred(members []int) []int {
 	return slices.DeleteFunc(slices.Clone(members), isWorse)
 }
 
-// listCandidates returns the servers that a plan may choose as the leader of shard.
+// listCandidates returns the servers that a plan may choose as the first choice of shard.
 func (a *assignment) listCandidates(shard int) []int { return a.filterPreferred(a.sets[shard]) }
 
-// countCandidates returns the number of servers that may lead any shard.
-func (a *assignment) countCandidates() int {
+// countFitCandidates returns the number of servers that may lead any shard for now.
+func (a *assignment) countFitCandidates() int {
 	candidates := map[int]bool{}
 	for shard := range a.sets {
-		for _, server := range a.listCandidates(shard) {
+		for _, server := range a.listFitCandidates(shard) {
 			candidates[server] = true
 		}
 	}

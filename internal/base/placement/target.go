@@ -42,6 +42,9 @@ type Cluster struct {
 	Health     map[uint32]Health // by server ID; a server that is absent is Live
 	ShardBytes []uint64          // by shard; may be nil
 	Loads      []ShardLoad       // by shard; may be nil
+	IsUnfit    map[uint32]bool   // by server ID; see substitutes.go
+	// HasFitnessChanged is set if IsUnfit differs from that of the last plan. Otherwise uneven counts are due to load.
+	HasFitnessChanged bool
 }
 
 func (c Cluster) isLive(layout *wire.Layout, id uint32) bool {
@@ -107,13 +110,25 @@ func PlanTarget(layout *wire.Layout, cluster Cluster) []*wire.ReplicaSet {
 		a.limitPeers()
 	}
 	keepsReplicas := slices.EqualFunc(currentSets, a.sets, slices.Equal)
-	// Counts that are uneven after a finished plan are so because of load.
-	keepsLeaders := keepsReplicas && layout.FinishedInputsDigest == ComputeInputsDigest(layout, cluster)
-	leaders := a.chooseLeaders(layout.Shards, !keepsLeaders)
-	isUnavailable := func(server serverLoad) bool { return server.isDown || server.isLeaving }
-	if cluster.Loads != nil && keepsReplicas && !slices.ContainsFunc(a.servers, isUnavailable) {
-		a.balanceReplicaLoad(leaders, cluster.Loads)
+	// Counts that are uneven after a finished plan are so because of load or substitutes. A server that is down makes them no less even.
+	keepsLeaders := keepsReplicas && (layout.FinishedInputsDigest == ComputeInputsDigest(layout, cluster) || cluster.suspendsBalancing(layout))
+	firstChoices := a.chooseLeaders(layout.Shards, !keepsLeaders)
+	balancesLoad := cluster.Loads != nil && keepsReplicas
+	isUnavailable := func(server serverLoad) bool { return server.isDown || server.isLeaving || server.isUnfit }
+	if balancesLoad && !slices.ContainsFunc(a.servers, isUnavailable) {
+		a.balanceReplicaLoad(firstChoices, cluster.Loads)
+	}
+	leaders := a.findActingLeaders(firstChoices, layout.Shards)
+	if cluster.HasFitnessChanged || !keepsLeaders {
+		a.relieveSubstitutes(firstChoices, leaders)
+	}
+	if balancesLoad {
 		a.balanceLeaderLoad(leaders, cluster.Loads)
 	}
-	return a.orderSets(leaders)
+	for shard, leader := range leaders {
+		if !a.servers[firstChoices[shard]].isUnfit || a.servers[leader].isUnfit {
+			firstChoices[shard] = leader
+		}
+	}
+	return a.orderSets(firstChoices, leaders)
 }

@@ -966,6 +966,7 @@ type NodeStatus struct {
 	SuspectedServers         []uint32               `protobuf:"varint,7,rep,packed,name=suspected_servers,json=suspectedServers,proto3" json:"suspected_servers,omitempty"`
 	LastBatchTimes           map[uint32]uint64      `protobuf:"bytes,52,rep,name=last_batch_times,json=lastBatchTimes,proto3" json:"last_batch_times,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by server: the cluster time at which it sent its last batch to this process
 	DirectoryVersion         uint32                 `protobuf:"varint,53,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`                                                                        // the lowest binary version that may open the data directory; 0 stands for 1
+	ServersOnProbation       []uint32               `protobuf:"varint,71,rep,packed,name=servers_on_probation,json=serversOnProbation,proto3" json:"servers_on_probation,omitempty"`                                                         // replication peers to which this server returns no shard yet
 	RelayedServers           []uint32               `protobuf:"varint,70,rep,packed,name=relayed_servers,json=relayedServers,proto3" json:"relayed_servers,omitempty"`                                                                       // reachable only through other servers
 	PendingAttempts          []*PendingAttempt      `protobuf:"bytes,8,rep,name=pending_attempts,json=pendingAttempts,proto3" json:"pending_attempts,omitempty"`                                                                             // undecided for over a second; a sample
 	PendingAttemptCount      uint64                 `protobuf:"varint,9,opt,name=pending_attempt_count,json=pendingAttemptCount,proto3" json:"pending_attempt_count,omitempty"`
@@ -1091,6 +1092,13 @@ func (x *NodeStatus) GetDirectoryVersion() uint32 {
 		return x.DirectoryVersion
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetServersOnProbation() []uint32 {
+	if x != nil {
+		return x.ServersOnProbation
+	}
+	return nil
 }
 
 func (x *NodeStatus) GetRelayedServers() []uint32 {
@@ -1781,7 +1789,7 @@ const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\boutgoing\x18\x02 \x03(\v2\x15.qgraph.wire.v1.VoterR\boutgoing\"@\n" +
 	"\x06Ballot\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\xd1\f\n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\x83\r\n" +
 	"\n" +
 	"NodeStatus\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12%\n" +
@@ -1794,7 +1802,8 @@ const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\breplicas\x18\x06 \x03(\v2\x1d.qgraph.wire.v1.ReplicaStatusR\breplicas\x12+\n" +
 	"\x11suspected_servers\x18\a \x03(\rR\x10suspectedServers\x12X\n" +
 	"\x10last_batch_times\x184 \x03(\v2..qgraph.wire.v1.NodeStatus.LastBatchTimesEntryR\x0elastBatchTimes\x12+\n" +
-	"\x11directory_version\x185 \x01(\rR\x10directoryVersion\x12'\n" +
+	"\x11directory_version\x185 \x01(\rR\x10directoryVersion\x120\n" +
+	"\x14servers_on_probation\x18G \x03(\rR\x12serversOnProbation\x12'\n" +
 	"\x0frelayed_servers\x18F \x03(\rR\x0erelayedServers\x12I\n" +
 	"\x10pending_attempts\x18\b \x03(\v2\x1e.qgraph.wire.v1.PendingAttemptR\x0fpendingAttempts\x122\n" +
 	"\x15pending_attempt_count\x18\t \x01(\x04R\x13pendingAttemptCount\x12=\n" +

@@ -222,7 +222,7 @@ type PeerBatch struct {
 	NeedsRepair          bool   `protobuf:"varint,122,opt,name=needs_repair,json=needsRepair,proto3" json:"needs_repair,omitempty"`                              // the sender has returned, or one of its voters needs a checkpoint
 	OversizedCommitBytes uint32 `protobuf:"varint,123,opt,name=oversized_commit_bytes,json=oversizedCommitBytes,proto3" json:"oversized_commit_bytes,omitempty"` // of the commit that the sender coordinates; see package scheduler
 	TurnRequestedAt      uint64 `protobuf:"varint,124,opt,name=turn_requested_at,json=turnRequestedAt,proto3" json:"turn_requested_at,omitempty"`                // the cluster time since which such a commit has waited for other servers; 0: none
-	SessionCount         uint32 `protobuf:"varint,53,opt,name=session_count,json=sessionCount,proto3" json:"session_count,omitempty"`                            // of the sender; not sent to a replication peer
+	SessionCount         uint32 `protobuf:"varint,53,opt,name=session_count,json=sessionCount,proto3" json:"session_count,omitempty"`                            // of the sender; before cluster version 4, a replication peer may get 0
 	Time                 uint64 `protobuf:"varint,10,opt,name=time,proto3" json:"time,omitempty"`
 	// The sender's commit clock; see package committime.
 	HighestTime         uint64                      `protobuf:"varint,12,opt,name=highest_time,json=highestTime,proto3" json:"highest_time,omitempty"`
@@ -268,6 +268,7 @@ type PeerBatch struct {
 	CloneToStop        uint64          `protobuf:"fixed64,91,opt,name=clone_to_stop,json=cloneToStop,proto3" json:"clone_to_stop,omitempty"`                       // an incarnation of the receiver that runs at the same time as another
 	SyncLatencyMs      uint32          `protobuf:"varint,92,opt,name=sync_latency_ms,json=syncLatencyMs,proto3" json:"sync_latency_ms,omitempty"`                  // sent with pings: of the sender's log, including a sync that is still running
 	TickLagMs          uint32          `protobuf:"varint,93,opt,name=tick_lag_ms,json=tickLagMs,proto3" json:"tick_lag_ms,omitempty"`                              // sent with pings: how late the sender's ticks have been recently, plus the delay of a stalled store
+	StolenDelayUs      uint32          `protobuf:"varint,97,opt,name=stolen_delay_us,json=stolenDelayUs,proto3" json:"stolen_delay_us,omitempty"`                  // sent with pings, from cluster version 4; see health.Starvation
 	ConnectedSinceMs   uint64          `protobuf:"varint,94,opt,name=connected_since_ms,json=connectedSinceMs,proto3" json:"connected_since_ms,omitempty"`         // the cluster time since which the sender has had a working link; 0 if it has none
 	Inheritance        *Inheritance    `protobuf:"bytes,95,opt,name=inheritance,proto3" json:"inheritance,omitempty"`
 	CatchingUp         bool            `protobuf:"varint,96,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"` // the sender has returned, and takes no work until its replicas are current
@@ -700,6 +701,13 @@ func (x *PeerBatch) GetSyncLatencyMs() uint32 {
 func (x *PeerBatch) GetTickLagMs() uint32 {
 	if x != nil {
 		return x.TickLagMs
+	}
+	return 0
+}
+
+func (x *PeerBatch) GetStolenDelayUs() uint32 {
+	if x != nil {
+		return x.StolenDelayUs
 	}
 	return 0
 }
@@ -2733,7 +2741,7 @@ var File_qgraph_wire_v1_peer_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19qgraph/wire/v1/peer.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/affinity.proto\x1a qgraph/wire/v1/transaction.proto\x1a\x1aqgraph/wire/v1/index.proto\x1a\x1bqgraph/wire/v1/layout.proto\x1a\x19qgraph/wire/v1/call.proto\x1a\x1fqgraph/wire/v1/change_log.proto\x1a\x1bqgraph/wire/v1/client.proto\x1a\x19qgraph/wire/v1/feed.proto\x1a\x19qgraph/wire/v1/lock.proto\x1a\x1dqgraph/wire/v1/snapshot.proto\x1a\x19qgraph/wire/v1/view.proto\x1a\x1aqgraph/wire/v1/watch.proto\"\xbe\x16\n" +
+	"\x19qgraph/wire/v1/peer.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/affinity.proto\x1a qgraph/wire/v1/transaction.proto\x1a\x1aqgraph/wire/v1/index.proto\x1a\x1bqgraph/wire/v1/layout.proto\x1a\x19qgraph/wire/v1/call.proto\x1a\x1fqgraph/wire/v1/change_log.proto\x1a\x1bqgraph/wire/v1/client.proto\x1a\x19qgraph/wire/v1/feed.proto\x1a\x19qgraph/wire/v1/lock.proto\x1a\x1dqgraph/wire/v1/snapshot.proto\x1a\x19qgraph/wire/v1/view.proto\x1a\x1aqgraph/wire/v1/watch.proto\"\xe6\x16\n" +
 	"\tPeerBatch\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12-\n" +
 	"\x12target_incarnation\x18\x02 \x01(\x06R\x11targetIncarnation\x12\x1a\n" +
@@ -2795,7 +2803,8 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\x0esilent_servers\x18Z \x03(\rR\rsilentServers\x12\"\n" +
 	"\rclone_to_stop\x18[ \x01(\x06R\vcloneToStop\x12&\n" +
 	"\x0fsync_latency_ms\x18\\ \x01(\rR\rsyncLatencyMs\x12\x1e\n" +
-	"\vtick_lag_ms\x18] \x01(\rR\ttickLagMs\x12,\n" +
+	"\vtick_lag_ms\x18] \x01(\rR\ttickLagMs\x12&\n" +
+	"\x0fstolen_delay_us\x18a \x01(\rR\rstolenDelayUs\x12,\n" +
 	"\x12connected_since_ms\x18^ \x01(\x04R\x10connectedSinceMs\x12=\n" +
 	"\vinheritance\x18_ \x01(\v2\x1b.qgraph.wire.v1.InheritanceR\vinheritance\x12\x1f\n" +
 	"\vcatching_up\x18` \x01(\bR\n" +

@@ -60,6 +60,7 @@ func (m *PeerBatch) CloneVT() *PeerBatch {
 	r.CloneToStop = m.CloneToStop
 	r.SyncLatencyMs = m.SyncLatencyMs
 	r.TickLagMs = m.TickLagMs
+	r.StolenDelayUs = m.StolenDelayUs
 	r.ConnectedSinceMs = m.ConnectedSinceMs
 	r.Inheritance = m.Inheritance.CloneVT()
 	r.CatchingUp = m.CatchingUp
@@ -991,6 +992,13 @@ func (m *PeerBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.StolenDelayUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StolenDelayUs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.CatchingUp {
 		i--
@@ -3829,6 +3837,9 @@ func (m *PeerBatch) SizeVT() (n int) {
 	if m.CatchingUp {
 		n += 3
 	}
+	if m.StolenDelayUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StolenDelayUs))
+	}
 	if m.SlowdownPercent != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SlowdownPercent))
 	}
@@ -6213,6 +6224,25 @@ func (m *PeerBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.CatchingUp = bool(v != 0)
+		case 97:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StolenDelayUs", wireType)
+			}
+			m.StolenDelayUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StolenDelayUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SlowdownPercent", wireType)

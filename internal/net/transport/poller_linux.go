@@ -41,6 +41,7 @@ type Poller struct {
 	taken         []*polledConn
 	readable      []*polledConn
 	hasBacklog    bool // a socket had more input than one iteration takes
+	sleepTimes    SleepTimes
 
 	mutex    sync.Mutex
 	conns    map[int32]*polledConn // nil once closed
@@ -212,6 +213,7 @@ func (p *Poller) Wait(pause, timeout time.Duration) {
 		if now+timerSlack < pauseEnd {
 			if !p.RunJob() {
 				sleepOn(nil, min(pauseEnd, outputTime)-now)
+				p.sleepTimes.recordSleep(getMonotonicTime()-now, min(pauseEnd, outputTime)-now)
 			}
 			continue
 		}
@@ -225,6 +227,7 @@ func (p *Poller) Wait(pause, timeout time.Duration) {
 		p.isSleeping.Store(true)
 		isReady := !p.isWoken.Load() && !p.hasRequests.Load() && p.waitForEvent(min(end, outputTime)-now)
 		p.isSleeping.Store(false)
+		p.sleepTimes.recordSleep(getMonotonicTime()-now, min(end, outputTime)-now)
 		if isReady {
 			p.isWoken.Store(false)
 			p.takeRequests()

@@ -8,7 +8,10 @@ import (
 )
 
 // Poller is only the event loop's timer on this platform: each connection keeps its own goroutines.
-type Poller struct{ wakeup chan struct{} }
+type Poller struct {
+	wakeup     chan struct{}
+	sleepTimes SleepTimes
+}
 
 // polledConn is never created on this platform.
 type polledConn struct{}
@@ -34,12 +37,13 @@ func (*Poller) GetWakeupDescriptor() int { return -1 }
 
 // Wait returns after Wake or timeout, but not before pause.
 func (p *Poller) Wait(pause, timeout time.Duration) {
-	expired := time.After(timeout)
+	start, expired := time.Now(), time.After(timeout)
 	time.Sleep(min(pause, timeout))
 	select {
 	case <-p.wakeup:
 	case <-expired:
 	}
+	p.sleepTimes.recordSleep(time.Since(start), timeout)
 }
 
 // SetIdle does nothing.

@@ -73,7 +73,7 @@ func New(
 	h.waits = waits.NewTable(limits.WatchBytes, h.sumRouteEpochs, h.sessions.sendWakeUp)
 	h.admission = admission{process: state, routes: routes, limits: &h.limits, calls: newCallBudget(&h.limits)}
 	h.sessions = sessionTable{
-		process: state, hasWatch: h.Watches.HasWatch, byClient: map[uint32]*session{},
+		process: state, hasWatch: h.Watches.HasWatch, advisor: &h.advisor, byClient: map[uint32]*session{},
 		interest: subscription.NewQueue(limits.SubscriptionEntries, h.sessions.sendInvalidation),
 	}
 	h.advisor = sessionAdvisor{process: state, links: links, sessions: &h.sessions}
@@ -191,6 +191,7 @@ func (h *Frontend) Advance() {
 	h.operations.free.Trim()
 	h.sessions.freeBatches.Trim()
 	h.placer.Advance()
+	h.advisor.chooseReceiver()
 	h.calls.advanceCalls()
 	h.locks.advanceLocks()
 	h.reads.advanceViews()

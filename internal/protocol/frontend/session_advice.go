@@ -10,7 +10,8 @@ import (
 )
 
 // A client whose calls and watched changes mostly concern one other leader is advised to move its session there. Each
-// call then saves a round trip and two frames, and each change one frame.
+// call then saves a round trip and two frames, and each change one frame. That excludes replication peers, whose links are
+// so busy that a move would save few frames.
 const (
 	// A leader's score rises with each of its changes and calls, and falls with those of other leaders.
 	changeScore, callScore = 1, 3
@@ -28,6 +29,7 @@ type leaderAffinity struct {
 	openedAt              time.Duration
 	leader, advisedLeader uint32
 	score                 int
+	advisedAt             time.Duration // 0 before the first advice
 }
 
 // sessionAdvisor is a part of a Frontend.
@@ -36,6 +38,7 @@ type sessionAdvisor struct {
 	links        *link.Table
 	sessions     *sessionTable
 	nextAdviceAt time.Duration
+	sessionShedding
 }
 
 // recordLeader follows a call or a change of s that leader has served.
@@ -47,18 +50,24 @@ func (a *sessionAdvisor) recordLeader(s *session, leader uint32, score int) {
 		affinity.leader, affinity.score = leader, -affinity.score
 	}
 	isDue := a.process.Now >= max(a.nextAdviceAt, affinity.openedAt+minAdvisedSessionAge) && !a.process.Scheduler.IsBusy()
-	if affinity.score == adviceScore && affinity.advisedLeader != leader && isDue && s.internal == nil && a.canTakeSession(leader) {
+	if affinity.score == adviceScore && affinity.advisedLeader != leader && isDue && s.internal == nil &&
+		!a.links.IsReplicationPeer(leader) && a.canTakeSession(leader, len(a.sessions.byClient)) {
 		affinity.advisedLeader, a.nextAdviceAt = leader, a.process.Now+adviceInterval
-		server := a.process.Layout.FindServer(leader)
-		a.sessions.openBatch(s).AdvisedServer = &wire.AdvisedServer{Id: leader, Address: server.Address, HttpAddress: server.HttpAddress}
+		a.sendAdvice(s, leader)
 	}
 }
 
-// canTakeSession excludes replication peers, whose links are so busy that a move would save few frames.
-func (a *sessionAdvisor) canTakeSession(server uint32) bool {
+func (a *sessionAdvisor) sendAdvice(s *session, server uint32) {
+	info := a.process.Layout.FindServer(server)
+	s.affinity.advisedAt = a.process.Now
+	a.sessions.openBatch(s).AdvisedServer = &wire.AdvisedServer{Id: server, Address: info.Address, HttpAddress: info.HttpAddress}
+}
+
+// canTakeSession reports whether server is healthy, and has not far more sessions than referenceCount.
+func (a *sessionAdvisor) canTakeSession(server uint32, referenceCount int) bool {
 	layout := a.process.Layout
 	info := layout.FindServer(server)
-	return info != nil && server != a.process.Server && !a.links.IsReplicationPeer(server) && !info.Draining &&
+	return info != nil && server != a.process.Server && !info.Draining &&
 		(len(layout.PreferredZones) == 0 || info.Zone == layout.PreferredZones[0]) && a.links.CanTakeWork(server) &&
-		a.links.GetSessionCount(server) < 2*len(a.sessions.byClient)+spareSessionCount
+		a.links.GetSessionCount(server) < 2*referenceCount+spareSessionCount
 }

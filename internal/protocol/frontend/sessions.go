@@ -16,6 +16,7 @@ import (
 type sessionTable struct {
 	process  *nodestate.State
 	hasWatch func(client uint32) bool
+	advisor  *sessionAdvisor
 
 	byClient         map[uint32]*session
 	unflushed        []*session
@@ -100,6 +101,7 @@ func (st *sessionTable) flushSession(s *session, send func(client uint32, batch 
 		return
 	}
 	if !s.isClosed {
+		st.advisor.shedSession(s)
 		batch.Time = st.process.GetClusterTime()
 		send(s.client, batch)
 	}

@@ -47,8 +47,8 @@ func FindMedian(scores []time.Duration) time.Duration {
 	return scores[len(scores)/2]
 }
 
-// SmoothTickLag returns tickLag after a tick that came elapsed after the last one, and was late by lateness.
-// A saturated event loop adds little to it, because it bounds the work of one iteration, and so does a single pause.
+// SmoothTickLag returns tickLag after a tick that came elapsed after the last one, and was late by lateness because of
+// stolen time. A single pause adds little to it.
 func SmoothTickLag(tickLag, elapsed, lateness time.Duration) time.Duration {
 	sample := max(limitStep(lateness)-outlierMargin, 0)
 	return tickLag + (sample-tickLag)*limitStep(elapsed)/tickLagMemory

@@ -22,6 +22,7 @@ type detector struct {
 	isDegraded        bool
 	isCatchingUp      bool
 	healthScore       time.Duration
+	stolenDelay       time.Duration
 	syncLatency       time.Duration // of the server's log, as of its last ping
 
 	probation  health.Probation
@@ -69,6 +70,9 @@ func (t *Table) recordPing(l *link, batch *wire.PeerBatch) {
 	batch.NearestRoundTripUs = uint32(t.nearestRoundTrip.Microseconds())
 	batch.SyncLatencyMs = uint32(t.process.RecentSyncLatency.Milliseconds())
 	batch.TickLagMs = uint32(t.getLocalDelay().Milliseconds())
+	if t.process.Layout.HasVersion(wire.Version4) {
+		batch.StolenDelayUs = uint32(t.GetStolenDelay().Microseconds())
+	}
 }
 
 func (t *Table) recordReceipt(l *link, batch *wire.PeerBatch, isReset bool) {
@@ -102,6 +106,7 @@ func (t *Table) recordReceipt(l *link, batch *wire.PeerBatch, isReset bool) {
 	l.isUnreachable, l.isDegraded, l.isCatchingUp = batch.Unreachable, batch.Degraded, batch.CatchingUp
 	if batch.Ping {
 		l.syncLatency = time.Duration(batch.SyncLatencyMs) * time.Millisecond
+		l.stolenDelay = time.Duration(batch.StolenDelayUs) * time.Microsecond
 		l.healthScore = health.ComputeScore(time.Duration(batch.NearestRoundTripUs)*time.Microsecond,
 			l.syncLatency, time.Duration(batch.TickLagMs)*time.Millisecond)
 	}
@@ -143,8 +148,8 @@ func (t *Table) needsPing(l *link) bool {
 func (t *Table) Tick() {
 	now := t.process.Now
 	t.tickLateness = t.monitor.Tick(now, TickInterval)
-	t.tickLag = health.SmoothTickLag(t.tickLag, now-t.lastTick, t.tickLateness)
 	t.updatePosition()
+	t.updateLocalDelays(now - t.lastTick)
 	t.updateProbations(now - t.lastTick)
 	t.lastTick = now
 	for _, l := range t.active {

@@ -7,6 +7,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
 	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/health"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/nodestate"
 )
 
@@ -85,6 +86,9 @@ type Table struct {
 	tickLag               time.Duration // smoothed
 	storageDelay          time.Duration
 	tickLateness          time.Duration
+	loopTimes             health.LoopTimes
+	starvation            health.Starvation
+	peerStolenDelays      []time.Duration
 	silences, newSilences []Silence
 }
 
@@ -178,8 +182,13 @@ func (l *link) clearOutgoing() {
 // GetEchoedRound returns the last flush that server is known to have received.
 func (t *Table) GetEchoedRound(server uint32) uint64 { return t.get(server).echoedRound }
 
-// GetSessionCount returns the sessions of a server that is no replication peer, as of its last batch.
+// GetSessionCount returns the sessions of a server, as of its last batch.
 func (t *Table) GetSessionCount(server uint32) int { return int(t.get(server).sessionCount) }
+
+// GetSilenceDuration returns the time since the last batch of server.
+func (t *Table) GetSilenceDuration(server uint32) time.Duration {
+	return t.process.Now - t.get(server).heardAt
+}
 
 // GetIncarnation returns the incarnation that was last heard from server, or 0.
 func (t *Table) GetIncarnation(server uint32) uint64 { return t.get(server).incarnation }
@@ -212,9 +221,8 @@ func (t *Table) Flush(send func(server uint32, batch *wire.PeerBatch)) {
 		batch.Unreachable, batch.Degraded = l.isSilent(), t.isDegraded
 		batch.CatchingUp = t.IsCatchingUp(t.process.Server)
 		batch.Time, batch.Epoch = t.process.GetClusterTime(), t.epoch
-		if t.writeCommitClock(batch); !l.isReplicationPeer {
-			batch.SessionCount = uint32(t.SessionCount)
-		}
+		t.writeCommitClock(batch)
+		batch.SessionCount = uint32(t.SessionCount)
 		batch.ConnectedSinceMs = t.connected.getStartMs(t.process.GetClusterTime())
 		// Frequent batches to a server that this one cannot hear would hide the cut from both.
 		if l.unansweredCount++; l.unansweredCount > maxUnansweredCount && t.process.Now-l.heardAt > timeouts.Stall {

@@ -3,6 +3,7 @@ package link
 import (
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/health"
 )
 
@@ -10,7 +11,7 @@ import (
 func (t *Table) updatePosition() {
 	peerCount, confirmedCount, layout := 0, 0, t.process.Layout
 	ownZone := layout.FindServer(t.process.Server).GetZone()
-	t.nearestRoundTrip, t.peerScores = 0, t.peerScores[:0]
+	t.nearestRoundTrip, t.peerScores, t.peerStolenDelays = 0, t.peerScores[:0], t.peerStolenDelays[:0]
 	for _, l := range t.active {
 		if !l.isReplicationPeer || l.server == t.process.Server {
 			continue
@@ -25,7 +26,7 @@ func (t *Table) updatePosition() {
 		if roundTrip := max(l.latestRoundTrip-l.distance, 0); len(t.peerScores) == 0 || roundTrip < t.nearestRoundTrip {
 			t.nearestRoundTrip = roundTrip
 		}
-		t.peerScores = append(t.peerScores, l.healthScore)
+		t.peerScores, t.peerStolenDelays = append(t.peerScores, l.healthScore), append(t.peerStolenDelays, l.stolenDelay)
 		if t.isPathConfirmed(l) {
 			confirmedCount++
 		}
@@ -36,6 +37,28 @@ func (t *Table) updatePosition() {
 	}
 	t.isIsolated = reachedCount < min(peerCount, int(t.process.Layout.FaultTolerance))
 }
+
+// SetLoopTimes precedes each Tick.
+func (t *Table) SetLoopTimes(times health.LoopTimes) { t.loopTimes = times }
+
+// updateLocalDelays follows updatePosition. It keeps the server's own work out of its health.
+func (t *Table) updateLocalDelays(elapsed time.Duration) {
+	stolenLateness := min(t.tickLateness, t.loopTimes.Stolen)
+	t.tickLag = health.SmoothTickLag(t.tickLag, elapsed, stolenLateness)
+	t.starvation.RecordTick(elapsed, stolenLateness)
+	if t.process.Layout.HasVersion(wire.Version4) { // an earlier peer reports no stolen delay
+		t.starvation.CompareWithPeers(t.process.Now, t.peerStolenDelays)
+	}
+	if t.loopTimes.IsBacklogged(elapsed) {
+		t.nearestRoundTrip = 0
+	}
+}
+
+// IsStarved reports whether this server's machine takes far more time from it than those of its replication peers do.
+func (t *Table) IsStarved() bool { return t.starvation.IsStarved(t.process.Now) }
+
+// GetStolenDelay is health.Starvation.GetStolenDelay.
+func (t *Table) GetStolenDelay() time.Duration { return t.starvation.GetStolenDelay() }
 
 // updateProbations follows updatePosition.
 func (t *Table) updateProbations(elapsed time.Duration) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/health"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/nodestate"
 )
 
@@ -50,6 +51,7 @@ func (n *network) runFor(duration time.Duration) {
 			if e.process.Now += step; e.process.Now-e.lastTick < n.tickGaps[e.process.Server] {
 				continue
 			}
+			e.SetLoopTimes(health.LoopTimes{Stolen: n.tickGaps[e.process.Server]})
 			e.Tick()
 			score, peerScores := e.GetHealthScores(0)
 			e.health.Update(e.process.Now, score, peerScores)

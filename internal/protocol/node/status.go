@@ -33,6 +33,9 @@ type fitness struct {
 // SetReadDelay reports how long the oldest running read of the Store's disk has taken.
 func (n *Node) SetReadDelay(delay time.Duration) { n.readDelay = delay }
 
+// SetLoopTimes reports how the event loop has spent the time since the last Tick. It precedes each.
+func (n *Node) SetLoopTimes(times health.LoopTimes) { n.links.SetLoopTimes(times) }
+
 // SetDegraded makes the server hand over all leadership and take none, or ends that.
 func (n *Node) SetDegraded(isDegraded bool) {
 	n.drainInboxes()
@@ -50,12 +53,12 @@ func (n *Node) CountDegradedPredecessors() (count int) {
 	return count
 }
 
-// HealthDelays are the parts of a server's health score.
-type HealthDelays struct{ NearestRoundTrip, TickLag, Storage, Sync time.Duration }
+// HealthDelays are the parts of a server's health score, and its stolen delay.
+type HealthDelays struct{ NearestRoundTrip, TickLag, Storage, Sync, Stolen time.Duration }
 
 // GetHealthDelays tells why the server is slow, if it is.
 func (n *Node) GetHealthDelays() HealthDelays {
-	delays := HealthDelays{Sync: n.paxos.GetSyncDelay()}
+	delays := HealthDelays{Sync: n.paxos.GetSyncDelay(), Stolen: n.links.GetStolenDelay()}
 	delays.NearestRoundTrip, delays.TickLag, delays.Storage = n.links.GetScoreParts()
 	return delays
 }
@@ -68,6 +71,9 @@ func (n *Node) GetTickLateness() time.Duration { return n.links.GetTickLateness(
 
 // IsSlow reports whether this server is much slower than most of its replication peers.
 func (n *Node) IsSlow() bool { return n.health.IsSlow() }
+
+// IsStarved is link.Table.IsStarved.
+func (n *Node) IsStarved() bool { return n.links.IsStarved() }
 
 // IsCatchingUp reports whether this server has returned, and its replicas are not current yet.
 func (n *Node) IsCatchingUp() bool { return n.links.IsCatchingUp(n.process.Server) }
@@ -106,7 +112,7 @@ func (n *Node) checkHealth() {
 	}
 	n.process.Scheduler.SetNeedsRepair(isCatchingUp || n.hasLaggingVoter())
 
-	isDegraded := n.isDegradedByRequest || n.health.IsDegraded()
+	isDegraded := n.isDegradedByRequest || n.health.IsDegraded() || n.links.IsStarved()
 	if isDegraded != n.links.IsDegraded(n.process.Server) {
 		n.links.SetDegraded(isDegraded)
 		n.pingAllServers()
@@ -133,6 +139,7 @@ func (n *Node) CaptureStatus() *wire.NodeStatus {
 			"attempts_in_progress":      uint64(n.commits.CountRows()),
 			"cache_bytes":               uint64(n.cache.GetUsedBytes()),
 			"retained_log_bytes":        uint64(n.paxos.GetRetainedLogBytes()),
+			"stolen_delay_microseconds": uint64(n.links.GetStolenDelay().Microseconds()),
 			"sync_latency_microseconds": uint64(n.paxos.GetSyncLatency().Microseconds()),
 			"vote_latency_microseconds": uint64(n.commits.GetVoteLatency().Microseconds()),
 			"damaged_replicas":          uint64(len(n.damagedShards)),
@@ -159,6 +166,9 @@ func (n *Node) CaptureStatus() *wire.NodeStatus {
 		status.LastBatchTimes[server.Id] = n.links.GetLastBatchTime(server.Id)
 		if n.links.IsSuspected(server.Id) {
 			status.SuspectedServers = append(status.SuspectedServers, server.Id)
+		}
+		if server.Id != state.Server && n.links.IsReplicationPeer(server.Id) && n.links.IsOnProbation(server.Id) {
+			status.ServersOnProbation = append(status.ServersOnProbation, server.Id)
 		}
 		if n.links.IsRelayed(server.Id) && n.links.GetStableDuration(server.Id) >= minReportedRelayDuration {
 			status.RelayedServers = append(status.RelayedServers, server.Id)

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -26,6 +27,7 @@ type rebalancer struct {
 	monitor     *monitor
 	outages     outageTracker
 	loads       loadTracker
+	fitness     fitnessTracker
 	reporter    progressReporter
 	reportCount int // the servers that answered at the last step
 
@@ -34,7 +36,8 @@ type rebalancer struct {
 	planDeadline    time.Time          // while target is nil: when a plan is made even if the inputs keep changing
 	target          []*wire.ReplicaSet // nil until there is a plan for inputsDigest
 	plannedAt       time.Time
-	plannedVersion  uint64 // of the layout from which target was planned
+	plannedUnfit    map[uint32]bool // the unfit servers of the last plan
+	plannedVersion  uint64          // of the layout from which target was planned
 	syncedAt        time.Time
 	lastError       string
 }
@@ -86,16 +89,13 @@ func (r *rebalancer) observeCluster(layout *wire.Layout, reports map[uint32]*wir
 		seen.states = append(seen.states, getShardState(shard))
 	}
 	seen.downtimes = r.outages.updateOutages(seen, r.Node.GetClusterTime())
-	for _, report := range reports {
-		if report.Status.Degraded { // its shards keep changing leaders, so their load cannot be measured
-			r.loads = loadTracker{}
-		}
-	}
 	r.loads.recordShards(seen.shards, r.monitor.reportTimes, r.Runtime.GetTime())
 	seen.cluster = placement.Cluster{
 		Health:     placement.ClassifyServers(layout, seen.downtimes, r.ReplaceAfter),
 		ShardBytes: estimateShardBytes(len(layout.Shards), reports),
+		IsUnfit:    r.fitness.updateFitness(layout, reports, r.Runtime.GetTime()),
 	}
+	seen.cluster.HasFitnessChanged = !maps.Equal(seen.cluster.IsUnfit, r.plannedUnfit)
 	return seen
 }
 
@@ -118,13 +118,13 @@ func (r *rebalancer) updateTarget(seen *observation, isIdle bool) {
 		if seen.layout.Version > r.plannedVersion && seen.layout.FinishedInputsDigest == r.inputsDigest {
 			r.target = seen.layout.Shards // another controller may have finished a later plan
 		}
-		isDue = isIdle && now.Sub(r.plannedAt) >= sizeInterval
+		isDue = isIdle && (now.Sub(r.plannedAt) >= sizeInterval || seen.cluster.HasFitnessChanged)
 	}
 	if isDue {
 		seen.cluster.Loads = r.loads.estimateLoads()
 		start := placement.CancelBlockedMoves(seen.layout, seen.cluster, seen.states)
 		r.target = placement.PlanTarget(start, seen.cluster)
-		r.plannedAt, r.plannedVersion = now, seen.layout.Version
+		r.plannedAt, r.plannedVersion, r.plannedUnfit = now, seen.layout.Version, seen.cluster.IsUnfit
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/health"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
 	"github.com/dalmoor-freight/qgraph/internal/server/callworker"
 	"github.com/dalmoor-freight/qgraph/internal/storage/wal"
@@ -31,7 +32,9 @@ type process struct {
 	clockRate                float64
 
 	pausedUntil        time.Duration
-	busyUntil          time.Duration // see cpuModel
+	busyUntil          time.Duration    // see cpuModel
+	loopTimes          health.LoopTimes // since the last tick: pauses are stolen time, and waits for busyUntil are work
+	tickedAt           time.Duration
 	storeStalledUntil  time.Duration // the write-ahead log keeps working
 	pausedInputs       []input
 	isFlushPending     bool
@@ -76,7 +79,8 @@ func (s *simulation) openProcess(owner *server, d *disk) (*process, error) {
 		p.node.SetTime(p.readClock())
 		if p.isTickDue {
 			p.isTickDue = false
-			p.node.Tick()
+			p.loopTimes.Work = s.now - p.tickedAt
+			p.tickNode()
 		}
 		if p.node.Flush() {
 			p.scheduleFlush()
@@ -109,7 +113,7 @@ func (p *process) start() {
 	p.node.Start(p.readClock())
 	p.scheduleFlush()
 	var tick func()
-	tickNode := p.node.Tick
+	tickNode := p.tickNode
 	tick = func() {
 		if p.isDead {
 			return
@@ -122,6 +126,12 @@ func (p *process) start() {
 		p.simulation.runAfter(node.TickInterval, tick)
 	}
 	p.simulation.runAfter(p.simulation.random.drawAround(node.TickInterval), tick)
+}
+
+func (p *process) tickNode() {
+	p.node.SetLoopTimes(p.loopTimes)
+	p.loopTimes, p.tickedAt = health.LoopTimes{}, p.simulation.now
+	p.node.Tick()
 }
 
 func (p *process) String() string { return fmt.Sprintf("s%d/%04x", p.server.id, p.incarnation>>48) }
@@ -166,6 +176,7 @@ func (p *process) scheduleFlush() {
 func (p *process) pause(duration time.Duration) {
 	s := p.simulation
 	s.tracef("%v pauses for %v", p, duration)
+	p.loopTimes.Stolen += max(s.now+duration-max(p.pausedUntil, s.now), 0)
 	p.pausedUntil = max(p.pausedUntil, s.now+duration)
 	s.runAfter(duration, func() {
 		if p.pausedUntil == s.now {

@@ -5,15 +5,13 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // The slow servers are three members of one replica set, so they hand their shards to the same neighbours.
 func TestShardsOfSlowServersAreSpreadOverTheOthers(t *testing.T) {
 	t.Parallel()
 	const serverCount, shardCount, maxLedCount = 20, 170, 13 // the mean of the 17 healthy servers is 10
-	knownbug.ExpectFailure(t, checkAfterControl(t, func(hasSlowServers bool) error {
+	err := checkAfterControl(t, func(hasSlowServers bool) error {
 		c := startPlacedCluster(t, serverCount, shardCount, 2*time.Millisecond)
 		c.config.faults = []*faultKind{{needsController: true}}
 		c.startAdministration()
@@ -35,7 +33,10 @@ func TestShardsOfSlowServersAreSpreadOverTheOthers(t *testing.T) {
 			return fmt.Errorf("the servers lead %v shards, expected at most %d each", ledCounts, maxLedCount)
 		}
 		return nil
-	}))
+	})
+	if err != nil {
+		t.Error(err)
+	}
 }
 
 // The trigger is that the last third of the servers start 10 s after the others.
@@ -43,7 +44,7 @@ func TestSessionsReturnToServersThatStartLateAfterAPowerCut(t *testing.T) {
 	t.Parallel()
 	const serverCount, lateCount, clientCount, duration = 15, 5, 150, 45 * time.Second
 	const minLateSessionCount = clientCount * lateCount / serverCount / 3
-	knownbug.ExpectFailure(t, checkAfterControl(t, func(startsLate bool) error {
+	err := checkAfterControl(t, func(startsLate bool) error {
 		c := startPlacedCluster(t, serverCount, 15, 2*time.Millisecond)
 		for range clientCount {
 			c.loadClients = append(c.loadClients, c.addClient(0))
@@ -69,5 +70,8 @@ func TestSessionsReturnToServersThatStartLateAfterAPowerCut(t *testing.T) {
 			return fmt.Errorf("%d of %d servers have %d of %d sessions, expected at least %d", lateCount, serverCount, sessionCount, clientCount, minLateSessionCount)
 		}
 		return nil
-	}))
+	})
+	if err != nil {
+		t.Error(err)
+	}
 }

@@ -1,0 +1,87 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// stealHalfOfCPU pauses v for half of duration, in stalls of random length up to maxStall.
+func (c *depotCluster) stealHalfOfCPU(v *server, maxStall, duration time.Duration) {
+	for delay := time.Duration(0); delay < duration; {
+		stall := c.random.drawDuration(maxStall/4, maxStall)
+		c.runAfter(delay, func() { v.processes[0].pause(stall) })
+		delay += 2 * stall
+	}
+}
+
+// startBusyCluster returns 20 servers that have sessions and shards, and a source of updates of those shards.
+func startBusyCluster(t *testing.T) (c *depotCluster, startUpdates func(duration time.Duration) *stream) {
+	c = startPlacedCluster(t, 20, 60, 2*time.Millisecond)
+	for range 60 {
+		c.loadClients = append(c.loadClients, c.addClient(0))
+	}
+	drawUpdate := c.drawRewritesOn(1, func([]uint32) bool { return true })
+	startUpdates = func(duration time.Duration) *stream { return c.startStream("updates", 200, duration, drawUpdate) }
+	startUpdates(2 * time.Second)
+	c.advance(2 * time.Second)
+	return c, startUpdates
+}
+
+func TestServersThatLoseHalfOfTheirCPUHandTheirWorkOverOnce(t *testing.T) {
+	t.Parallel()
+	const reliefTime, duration, maxStall = 5 * time.Second, 15 * time.Second, 20 * time.Millisecond
+	c, startUpdates := startBusyCluster(t)
+	starved, shardCount, earlierCount := []*server{c.servers[3], c.servers[5]}, 0, c.sumCounter("elections")
+	for _, v := range starved {
+		shardCount += v.processes[0].node.CountLedShards()
+		c.stealHalfOfCPU(v, maxStall, reliefTime+duration)
+	}
+	during := startUpdates(reliefTime)
+	c.advance(reliefTime)
+	after := startUpdates(duration)
+	c.advance(duration)
+	for _, v := range starved {
+		if ledCount, sessionCount := v.processes[0].node.CountLedShards(), getGauge(v, "sessions"); ledCount > 0 || sessionCount > 0 {
+			t.Errorf("server %d has %d shards and %d sessions, expected none", v.id, ledCount, sessionCount)
+		}
+	}
+	if count := int(c.sumCounter("elections") - earlierCount); count >= 2*shardCount {
+		t.Errorf("%d elections for the %d shards of the starved servers, expected about one for each", count, shardCount)
+	}
+	c.advance(time.Minute)
+	c.expectCommits(during, 200*time.Millisecond)
+	c.expectCommits(after, maxStall)
+	t.Logf("p99 %v during the handover, and %v afterwards", findPercentile(during.latencies, 99), findPercentile(after.latencies, 99))
+	if ledCount := starved[0].processes[0].node.CountLedShards(); ledCount == 0 {
+		t.Error("the server leads no shard a minute after its stalls, expected its own")
+	}
+}
+
+func TestNothingMovesIfAllServersLoseHalfOfTheirCPU(t *testing.T) {
+	t.Parallel()
+	const duration = 10 * time.Second
+	c, startUpdates := startBusyCluster(t)
+	earlierCount := c.sumCounter("elections")
+	for _, v := range c.servers {
+		c.stealHalfOfCPU(v, 20*time.Millisecond, duration)
+	}
+	startUpdates(duration)
+	if c.advance(duration); c.sumCounter("elections") > earlierCount {
+		t.Errorf("%d elections, expected none", c.sumCounter("elections")-earlierCount)
+	}
+}
+
+// Longer iterations would exceed the timeout of the failure detector.
+func TestBacklogOfAServerStartsNoHandover(t *testing.T) {
+	t.Parallel()
+	const duration, maxIterationTime = 10 * time.Second, 55 * time.Millisecond
+	c, startUpdates := startBusyCluster(t)
+	busy, earlierCount := c.servers[3], c.sumCounter("leadership_transfers")
+	for delay := time.Duration(0); delay < duration; delay += maxIterationTime {
+		c.runAfter(delay+time.Microsecond, func() { busy.processes[0].busyUntil = c.now + maxIterationTime - time.Microsecond })
+	}
+	startUpdates(duration)
+	if c.advance(duration); c.sumCounter("leadership_transfers") > earlierCount {
+		t.Errorf("%d leadership transfers, expected none", c.sumCounter("leadership_transfers")-earlierCount)
+	}
+}
