@@ -38,7 +38,7 @@ func (a *assignment) findActingLeaders(firstChoices []int, current []*wire.Repli
 // the transfers, which the next change of a server's fitness would make obsolete.
 func (a *assignment) relieveSubstitutes(firstChoices, leaders []int) {
 	ledShards, isSubstitute := make([][]int, len(a.servers)), make([]bool, len(a.servers))
-	for shard, leader := range leaders {
+	for shard, leader := range slices.Backward(leaders) { // the controller runs on the leader of shard 0, so that moves last
 		ledShards[leader] = append(ledShards[leader], shard)
 		isSubstitute[leader] = isSubstitute[leader] || leader != firstChoices[shard]
 	}

@@ -18,7 +18,7 @@ type fitnessTracker struct {
 }
 
 // updateFitness returns the unfit servers: those that do not answer, are degraded, or are on probation at more than F peers.
-// Fewer peers may have had a fault themselves.
+// Fewer peers may have had a fault themselves. The first observation counts at once, or a new controller would undo the last one's plan.
 func (t *fitnessTracker) updateFitness(layout *wire.Layout, reports map[uint32]*wire.AdminResponse, now time.Time) map[uint32]bool {
 	probationCounts := map[uint32]uint32{}
 	for _, report := range reports {
@@ -30,7 +30,7 @@ func (t *fitnessTracker) updateFitness(layout *wire.Layout, reports map[uint32]*
 	for _, server := range layout.Servers {
 		id := server.Id
 		isUnfit := reports[id] == nil || reports[id].Status.Degraded || probationCounts[id] > layout.FaultTolerance
-		if since := cmp.Or(t.differsSince[id], now); isUnfit != t.isUnfit[id] && now.Sub(since) < fitnessDelay {
+		if since := cmp.Or(t.differsSince[id], now); t.isUnfit != nil && isUnfit != t.isUnfit[id] && now.Sub(since) < fitnessDelay {
 			next.differsSince[id], isUnfit = since, t.isUnfit[id]
 		}
 		if isUnfit {
