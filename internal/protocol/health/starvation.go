@@ -4,13 +4,13 @@ import "time"
 
 const (
 	// The stolen delay is a mean over stolenDelayMemory, of samples of at most maxStolenSample. So only stalls that
-	// recur for most of a second can make a server starved.
+	// recur for about half a second can make a server starved.
 	stolenDelayMemory = 4 * time.Second
 	maxStolenSample   = 10 * time.Millisecond
 	maxStolenStep     = 30 * time.Millisecond
 	// A server becomes starved when its stolen delay exceeds twice the median of its peers by starvationMargin. It stays so
 	// until the delay has been below two thirds of that limit for starvationMemory.
-	starvationMargin = 1500 * time.Microsecond
+	starvationMargin = time.Millisecond
 	starvationMemory = 10 * time.Second
 )
 

@@ -32,13 +32,13 @@ func TestOnlyRecurringStallsMakeAServerStarved(t *testing.T) {
 		}
 		return starvation.IsStarved(now)
 	}
-	if runTicks(time.Second, time.Second, 0) || runTicks(400*time.Millisecond, 20*time.Millisecond, 0) {
+	if runTicks(time.Second, time.Second, 0) || runTicks(300*time.Millisecond, 20*time.Millisecond, 0) {
 		t.Error("the server is starved after one pause and a burst of stalls")
 	}
 	if runTicks(time.Minute, 5*time.Millisecond, 3*time.Millisecond) {
 		t.Error("the server is starved although its peers lose nearly as much time")
 	}
-	if !runTicks(time.Second, 5*time.Millisecond, 0) || !runTicks(time.Minute, 1200*time.Microsecond, 0) {
+	if !runTicks(time.Second, 5*time.Millisecond, 0) || !runTicks(time.Minute, 800*time.Microsecond, 0) {
 		t.Error("the server is not starved while its stalls last")
 	}
 	if runTicks(2*starvationMemory, 0, 0) {
