@@ -523,10 +523,14 @@ type WatchSubscription struct {
 	AsksLocations bool     `protobuf:"varint,9,opt,name=asks_locations,json=asksLocations,proto3" json:"asks_locations,omitempty"`
 	MovedKeys     []string `protobuf:"bytes,10,rep,name=moved_keys,json=movedKeys,proto3" json:"moved_keys,omitempty"` // more keys, whose answers also have their bodies
 	// If set, the message only asks for a WatchPage of this key, which is already subscribed.
-	PageKey       string `protobuf:"bytes,11,opt,name=page_key,json=pageKey,proto3" json:"page_key,omitempty"`
-	HasCounters   bool   `protobuf:"varint,12,opt,name=has_counters,json=hasCounters,proto3" json:"has_counters,omitempty"` // the page has counters, and the leader pushes adds while page_key stays subscribed
-	PageCut       uint64 `protobuf:"varint,13,opt,name=page_cut,json=pageCut,proto3" json:"page_cut,omitempty"`             // if set, the page should have only the changes below this microsecond
-	PageVersion   uint64 `protobuf:"varint,14,opt,name=page_version,json=pageVersion,proto3" json:"page_version,omitempty"` // if the body has this version, the page omits its content
+	PageKey     string `protobuf:"bytes,11,opt,name=page_key,json=pageKey,proto3" json:"page_key,omitempty"`
+	HasCounters bool   `protobuf:"varint,12,opt,name=has_counters,json=hasCounters,proto3" json:"has_counters,omitempty"` // the page has counters, and the leader pushes adds while page_key stays subscribed
+	PageCut     uint64 `protobuf:"varint,13,opt,name=page_cut,json=pageCut,proto3" json:"page_cut,omitempty"`             // if set, the page should have only the changes below this microsecond
+	PageVersion uint64 `protobuf:"varint,14,opt,name=page_version,json=pageVersion,proto3" json:"page_version,omitempty"` // if the body has this version, the page omits its content
+	// More keys, of which the sender has all changes below the microsecond resume_time. The leader answers only those
+	// that may have others, and announces these answers before it acknowledges sequence. Needs cluster version 4.
+	ResumedKeys   []string `protobuf:"bytes,15,rep,name=resumed_keys,json=resumedKeys,proto3" json:"resumed_keys,omitempty"`
+	ResumeTime    uint64   `protobuf:"varint,16,opt,name=resume_time,json=resumeTime,proto3" json:"resume_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -655,6 +659,20 @@ func (x *WatchSubscription) GetPageCut() uint64 {
 func (x *WatchSubscription) GetPageVersion() uint64 {
 	if x != nil {
 		return x.PageVersion
+	}
+	return 0
+}
+
+func (x *WatchSubscription) GetResumedKeys() []string {
+	if x != nil {
+		return x.ResumedKeys
+	}
+	return nil
+}
+
+func (x *WatchSubscription) GetResumeTime() uint64 {
+	if x != nil {
+		return x.ResumeTime
 	}
 	return 0
 }
@@ -848,8 +866,9 @@ type WatchChange struct {
 	// If set, the shard to subscribe to instead. item then has only the key and the version that a move has kept.
 	NextShard        *uint32    `protobuf:"varint,5,opt,name=next_shard,json=nextShard,proto3,oneof" json:"next_shard,omitempty"`
 	ReplacesCounters bool       `protobuf:"varint,6,opt,name=replaces_counters,json=replacesCounters,proto3" json:"replaces_counters,omitempty"`
-	Counters         []*Counter `protobuf:"bytes,8,rep,name=counters,proto3" json:"counters,omitempty"` // with replaces_counters
-	Page             *WatchPage `protobuf:"bytes,7,opt,name=page,proto3" json:"page,omitempty"`         // set in the answer to page_key
+	Counters         []*Counter `protobuf:"bytes,8,rep,name=counters,proto3" json:"counters,omitempty"`                                       // with replaces_counters
+	Page             *WatchPage `protobuf:"bytes,7,opt,name=page,proto3" json:"page,omitempty"`                                               // set in the answer to page_key
+	AnnouncesAnswer  bool       `protobuf:"varint,9,opt,name=announces_answer,json=announcesAnswer,proto3" json:"announces_answer,omitempty"` // this is not yet the answer for answered_sequence, and item has only the key
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -938,6 +957,13 @@ func (x *WatchChange) GetPage() *WatchPage {
 		return x.Page
 	}
 	return nil
+}
+
+func (x *WatchChange) GetAnnouncesAnswer() bool {
+	if x != nil {
+		return x.AnnouncesAnswer
+	}
+	return false
 }
 
 // WatchPage marks a key's state at its position among the stream's changes. WatchChange.latest_time is at least
@@ -1116,7 +1142,7 @@ const file_qgraph_wire_v1_watch_proto_rawDesc = "" +
 	"\n" +
 	"kept_count\x18\x02 \x01(\rR\tkeptCount\x12\x1d\n" +
 	"\n" +
-	"added_keys\x18\x03 \x03(\tR\taddedKeys\"\xaf\x03\n" +
+	"added_keys\x18\x03 \x03(\tR\taddedKeys\"\xf3\x03\n" +
 	"\x11WatchSubscription\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12!\n" +
 	"\fopens_stream\x18\x02 \x01(\bR\vopensStream\x12#\n" +
@@ -1133,7 +1159,10 @@ const file_qgraph_wire_v1_watch_proto_rawDesc = "" +
 	"\bpage_key\x18\v \x01(\tR\apageKey\x12!\n" +
 	"\fhas_counters\x18\f \x01(\bR\vhasCounters\x12\x19\n" +
 	"\bpage_cut\x18\r \x01(\x04R\apageCut\x12!\n" +
-	"\fpage_version\x18\x0e \x01(\x04R\vpageVersion\"\xc6\x02\n" +
+	"\fpage_version\x18\x0e \x01(\x04R\vpageVersion\x12!\n" +
+	"\fresumed_keys\x18\x0f \x03(\tR\vresumedKeys\x12\x1f\n" +
+	"\vresume_time\x18\x10 \x01(\x04R\n" +
+	"resumeTime\"\xc6\x02\n" +
 	"\tWatchPush\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x125\n" +
 	"\achanges\x18\x02 \x03(\v2\x1b.qgraph.wire.v1.WatchChangeR\achanges\x12!\n" +
@@ -1148,7 +1177,7 @@ const file_qgraph_wire_v1_watch_proto_rawDesc = "" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\rR\x06target\x12#\n" +
 	"\rdirect_number\x18\x03 \x01(\x04R\fdirectNumber\x12-\n" +
-	"\x04push\x18\x04 \x01(\v2\x19.qgraph.wire.v1.WatchPushR\x04push\"\xdd\x02\n" +
+	"\x04push\x18\x04 \x01(\v2\x19.qgraph.wire.v1.WatchPushR\x04push\"\x88\x03\n" +
 	"\vWatchChange\x12(\n" +
 	"\x04item\x18\x01 \x01(\v2\x14.qgraph.wire.v1.ItemR\x04item\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x04R\x04time\x12\x1f\n" +
@@ -1159,7 +1188,8 @@ const file_qgraph_wire_v1_watch_proto_rawDesc = "" +
 	"next_shard\x18\x05 \x01(\rH\x00R\tnextShard\x88\x01\x01\x12+\n" +
 	"\x11replaces_counters\x18\x06 \x01(\bR\x10replacesCounters\x123\n" +
 	"\bcounters\x18\b \x03(\v2\x17.qgraph.wire.v1.CounterR\bcounters\x12-\n" +
-	"\x04page\x18\a \x01(\v2\x19.qgraph.wire.v1.WatchPageR\x04pageB\r\n" +
+	"\x04page\x18\a \x01(\v2\x19.qgraph.wire.v1.WatchPageR\x04page\x12)\n" +
+	"\x10announces_answer\x18\t \x01(\bR\x0fannouncesAnswerB\r\n" +
 	"\v_next_shard\"\x95\x01\n" +
 	"\tWatchPage\x12!\n" +
 	"\fhas_counters\x18\x01 \x01(\bR\vhasCounters\x12@\n" +

@@ -221,6 +221,7 @@ func (m *WatchSubscription) CloneVT() *WatchSubscription {
 	r.HasCounters = m.HasCounters
 	r.PageCut = m.PageCut
 	r.PageVersion = m.PageVersion
+	r.ResumeTime = m.ResumeTime
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -235,6 +236,11 @@ func (m *WatchSubscription) CloneVT() *WatchSubscription {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.MovedKeys = tmpContainer
+	}
+	if rhs := m.ResumedKeys; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ResumedKeys = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -327,6 +333,7 @@ func (m *WatchChange) CloneVT() *WatchChange {
 	r.AnsweredSequence = m.AnsweredSequence
 	r.ReplacesCounters = m.ReplacesCounters
 	r.Page = m.Page.CloneVT()
+	r.AnnouncesAnswer = m.AnnouncesAnswer
 	if rhs := m.NextShard; rhs != nil {
 		tmpVal := *rhs
 		r.NextShard = &tmpVal
@@ -892,6 +899,22 @@ func (m *WatchSubscription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ResumeTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumeTime))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
+	if len(m.ResumedKeys) > 0 {
+		for iNdEx := len(m.ResumedKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ResumedKeys[iNdEx])
+			copy(dAtA[i:], m.ResumedKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ResumedKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x7a
+		}
+	}
 	if m.PageVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PageVersion))
 		i--
@@ -1235,6 +1258,16 @@ func (m *WatchChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AnnouncesAnswer {
+		i--
+		if m.AnnouncesAnswer {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if len(m.Counters) > 0 {
 		for iNdEx := len(m.Counters) - 1; iNdEx >= 0; iNdEx-- {
@@ -1679,6 +1712,15 @@ func (m *WatchSubscription) SizeVT() (n int) {
 	if m.PageVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PageVersion))
 	}
+	if len(m.ResumedKeys) > 0 {
+		for _, s := range m.ResumedKeys {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.ResumeTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResumeTime))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1795,6 +1837,9 @@ func (m *WatchChange) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.AnnouncesAnswer {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3490,6 +3535,61 @@ func (m *WatchSubscription) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumedKeys", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.ResumedKeys = append(m.ResumedKeys, stringValue)
+			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumeTime", wireType)
+			}
+			m.ResumeTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResumeTime |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4303,6 +4403,26 @@ func (m *WatchChange) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnnouncesAnswer", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AnnouncesAnswer = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

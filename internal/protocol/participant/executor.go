@@ -39,6 +39,8 @@ type Executor struct {
 	trackerBudget readset.Budget
 	results       resultMeter
 	changeTimes   *watch.ChangeTimes // nil until a live query asks for a page
+	// appliedChangeTimes has the writes that the shards have applied, also as followers.
+	appliedChangeTimes *watch.ChangeTimes
 
 	unsharedWatermarks []*Shard // see shareWatermarks
 
@@ -56,7 +58,7 @@ type Executor struct {
 }
 
 func (h *Host) newExecutor(shared *executor.Executor) *Executor {
-	n := &Executor{Executor: shared, host: h, watermarks: h.Watermarks}
+	n := &Executor{Executor: shared, host: h, watermarks: h.Watermarks, appliedChangeTimes: watch.NewChangeTimes(0)}
 	n.budget.costLimit = maxCostPerTick / len(h.ExecutorSet.Executors)
 	n.budget.windowLimitBytes, n.budget.windows = maxUnreceivedBytes/len(h.ExecutorSet.Executors), map[uint32]*responseWindow{}
 	n.changeBudget.LimitBytes = h.ChangedKeyBytes / len(h.ExecutorSet.Executors)

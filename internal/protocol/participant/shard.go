@@ -9,6 +9,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/committime"
 	"github.com/dalmoor-freight/qgraph/internal/base/fifo"
 	"github.com/dalmoor-freight/qgraph/internal/base/index"
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/prefetch"
 	"github.com/dalmoor-freight/qgraph/internal/base/vclock"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -49,9 +50,11 @@ type Shard struct {
 	retentionLowWatermark uint64
 	oldestRetainedTime    uint64 // 0 if storage has no record
 
-	times     loggedTimes
-	catalog   *index.Catalog
-	retention *wire.RetentionEntry // nil before the first
+	times loggedTimes
+	// restoredCommitTime is the highest time of the commits that Executor.appliedChangeTimes lacks.
+	restoredCommitTime committime.Time
+	catalog            *index.Catalog
+	retention          *wire.RetentionEntry // nil before the first
 	// hasRelocated is set once a relocation has committed. Until then storage has no forwarding record or placement.
 	hasRelocated bool
 	// mayHaveCounters is set once a counter has been stored. Until then a deletion writes nothing to storage.Counters.
@@ -117,7 +120,7 @@ func (s *Shard) RestoreState(state *wire.ShardState, partition *storage.Partitio
 		s.times.addVote(undecided.Index, undecided.Vote, undecided.RaisedTime)
 	}
 	s.changes.RestoreState(state)
-	s.times.highestCommitTime = state.GetHighestCommitTime()
+	s.times.highestCommitTime, s.restoredCommitTime = state.GetHighestCommitTime(), state.GetHighestCommitTime()
 	s.executor.Process.CommitClock.ObserveCommit(s.times.highestCommitTime)
 	s.executor.Process.ObserveClusterTime(s.lowWatermark)
 }
@@ -247,7 +250,9 @@ func (s *Shard) commit(index uint64, v *wire.Vote, version uint64, decision *wir
 			s.prefetchWrites(writes)
 		}
 		for _, write := range writes {
-			s.storeWrite(write, version, decision.Clock)
+			keyHash := keyspace.HashKey(write.Key)
+			s.executor.appliedChangeTimes.RecordChange(keyHash, committime.ToMicroseconds(decision.CommitTime))
+			s.storeWrite(write, keyHash, version, decision.Clock)
 		}
 	}
 	for _, set := range decision.CounterSets {
@@ -262,11 +267,11 @@ func (s *Shard) commit(index uint64, v *wire.Vote, version uint64, decision *wir
 	s.addCallRecords(v.Part)
 }
 
-func (s *Shard) storeWrite(write *wire.Write, version uint64, clock vclock.Clock) {
+func (s *Shard) storeWrite(write *wire.Write, keyHash, version uint64, clock vclock.Clock) {
 	if body := s.buildBody(write, version, clock); body.isEmpty() {
 		s.partition.Put(storage.Bodies, write.Key, nil)
 	} else {
-		s.partition.Write(storage.Bodies, write.Key, body.countBytes(), func(destination []byte) { body.appendTo(destination[:0]) })
+		s.partition.WriteHashed(storage.Bodies, write.Key, keyHash, body.countBytes(), func(destination []byte) { body.appendTo(destination[:0]) })
 	}
 	if write.Relocation != nil {
 		s.hasRelocated, s.mayHaveCounters = true, s.mayHaveCounters || len(write.Relocation.Counters) > 0

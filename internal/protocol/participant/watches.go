@@ -103,6 +103,13 @@ func (h *Host) GetInheritedTime(shard uint32) uint64 {
 	return committime.ToMicroseconds(h.findLeader(shard).publisher.inheritedCommitTime)
 }
 
+// MayHaveChanged implements watch.Leaders. A vote keeps its objects in the lock table until its decision is applied.
+func (h *Host) MayHaveChanged(shard uint32, key string, since uint64) bool {
+	l := h.findLeader(shard)
+	changeTime := max(committime.ToMicroseconds(l.restoredCommitTime), l.executor.appliedChangeTimes.FindTime(keyspace.HashKey(key)))
+	return changeTime >= since || l.objects.locks.Find(key) != nil
+}
+
 // ReadWatchedKey implements watch.Leaders.
 func (h *Host) ReadWatchedKey(shard uint32, key string, detail watch.Detail, loaded func(error)) (*wire.WatchChange, bool) {
 	l := h.findLeader(shard)

@@ -28,9 +28,10 @@ const (
 // watchedKey is a subscribed key for which leaders send answers.
 type watchedKey struct {
 	target
-	shard    uint32
-	state    keyState
-	sequence uint64 // of the subscription whose answer is expected
+	shard      uint32
+	state      keyState
+	sequence   uint64 // of the subscription whose answer is expected
+	answerPush uint64 // the Hub.pushCount of the last answer
 	// departureTime is the commit time of the last move or deletion that changed shard, and keptVersion the
 	// version that it left unchanged, or 0.
 	departureTime, keptVersion uint64
@@ -93,16 +94,10 @@ func (s *subscribedShard) countKey(state keyState, delta int) {
 	}
 }
 
-// awaitLocation makes the watchers of k wait for an answer.
-func (h *Hub) awaitLocation(k *watchedKey) {
-	k.sequence = 0
-	h.setState(k, keyUnlocated)
-}
-
 func (h *Hub) trackKey(number uint32, t target) {
 	if !t.isPrefix && (keyspace.IsMovable(t.text) || h.Process.Layout.HasVersion(wire.Version3)) {
 		h.keys[t.text] = &watchedKey{target: t, shard: number}
-		h.awaitLocation(h.keys[t.text])
+		h.setState(h.keys[t.text], keyUnlocated)
 	}
 }
 
@@ -117,8 +112,13 @@ func (h *Hub) untrackKey(t target) {
 func (h *Hub) applyChange(number uint32, pushed *wire.WatchChange) {
 	k := h.keys[pushed.Item.Key]
 	switch {
+	case pushed.AnnouncesAnswer:
+		if k != nil && pushed.AnsweredSequence == k.sequence {
+			h.setState(k, keyUnlocated)
+		}
 	case pushed.AnsweredSequence != 0:
 		if k != nil && k.awaitsAnswer() && pushed.AnsweredSequence == k.sequence {
+			k.answerPush = h.pushCount
 			h.applyAnswer(k, pushed)
 		}
 	case k != nil && k.awaitsAnswer() && keyspace.IsMovable(k.text): // the answer includes it; a prefix may need any other

@@ -25,6 +25,7 @@ func (h *harness) ReadWatchedKey(shard uint32, key string, detail Detail, _ func
 		h.pageCount++
 		return &wire.WatchChange{Item: &wire.Item{Key: key, Version: 1, Content: []byte(h.pageValue)}, Page: &wire.WatchPage{}}, false
 	}
+	h.versionReadCount++
 	state := &wire.WatchChange{Item: &wire.Item{Key: key, Version: h.versions[key], Absent: h.versions[key] == 0}}
 	switch object, directory := h.movedObjects[key], h.findDirectory(key); {
 	case object == nil:

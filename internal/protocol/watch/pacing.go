@@ -36,7 +36,7 @@ func (p *subscriptionPacer) canSubscribe() bool { return p.spentTargetCount < ta
 
 // isShardPaced reports whether a shard is unsubscribed only because others come first.
 func (h *Hub) isShardPaced(number uint32) bool {
-	return !h.canSubscribe() && h.shards[number].upstream == nil && h.Routes.FindLeader(number) != 0
+	return !h.canSubscribe() && !h.shards[number].isSubscribed() && h.Routes.FindLeader(number) != 0
 }
 
 func (h *Hub) startQueuedWatchers() {

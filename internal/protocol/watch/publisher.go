@@ -23,6 +23,9 @@ type Leaders interface {
 	VisitLockedKeys(shard uint32, visit func(key string, time uint64, isAdd bool))
 	// GetInheritedTime returns the highest commit time, in microseconds, that earlier leaders of a serving shard have decided.
 	GetInheritedTime(shard uint32) uint64
+	// MayHaveChanged reports, without a storage read, whether key may have an undecided write on a serving shard, or a
+	// committed one from the microsecond since on.
+	MayHaveChanged(shard uint32, key string, since uint64) bool
 	// ReadWatchedKey returns the state of key on a serving shard: the shard to ask instead, or else what detail
 	// selects. It returns nil while an undecided vote may move or delete the object, and
 	// if it has started a storage read, after which it calls loaded.
@@ -115,7 +118,6 @@ func (p *Publisher) HandleBatch(from uint32, batch *wire.PeerBatch) {
 }
 
 func (p *Publisher) applySubscription(s *stream, subscription *wire.WatchSubscription) {
-	s.sequence = subscription.Sequence
 	targets := listTargets(slices.Concat(subscription.MovedKeys, subscription.Keys), subscription.Prefixes)
 	p.indexedTargetCount += max(len(targets), 1)
 	shard := p.shards[subscription.Shard]
@@ -140,8 +142,10 @@ func (p *Publisher) applySubscription(s *stream, subscription *wire.WatchSubscri
 		if subscription.AsksLocations {
 			p.addLocationQuestions(s, subscription, targets)
 		}
+		p.resumeKeys(s, subscription)
 		s.isUrgent = true
 	}
+	s.sequence = subscription.Sequence // only now, because an early push may lack announcements
 }
 
 func (p *Publisher) subscribeShard(number uint32, s *stream) *publishedShard {

@@ -144,18 +144,3 @@ func (x *targetTable[S]) visitMatches(key string, visit func(S)) {
 		}
 	}
 }
-
-func (x *targetTable[S]) listTargets() []target {
-	return slices.SortedFunc(maps.Keys(x.subscribers), compareTargets)
-}
-
-// compareTargets orders by text, and a key before the prefix with the same text.
-func compareTargets(a, b target) int {
-	switch {
-	case a.text != b.text || a.isPrefix == b.isPrefix:
-		return strings.Compare(a.text, b.text)
-	case a.isPrefix:
-		return 1
-	}
-	return -1
-}

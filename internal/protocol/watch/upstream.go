@@ -40,24 +40,27 @@ type subscriber interface {
 // subscribedShard is what a session server knows of a shard with watched keys.
 type subscribedShard struct {
 	targetTable[subscriber]
-	upstream   *upstream // nil while no leader has the subscriptions
+	targets    targetList // the unvisited ones have not been sent to upstream
+	upstream   *upstream  // nil while no leader has the subscriptions
 	routeEpoch uint32
 	retryAt    time.Duration
-	// generation is the sequence of the last subscription to all targets. Changes before it may have
-	// been missed.
+	// generation is the sequence of the last resubscribeBatch. Changes before it may have been missed.
 	generation     uint64
 	lastSequence   uint64
 	resolvedTime   uint64
 	locks          []*wire.WatchLock
 	areLocksSorted bool   // by key; findResolvedTime sorts them
 	resolvedPush   uint64 // the Hub.pushCount of the push that had resolvedTime
+	resumePoint    resumePoint
 
 	pendingCount int           // of its keys with keyUnlocated, and its pending listings
 	movingCount  int           // of its keys with keyDeparted or keyArrived
 	arrivedKeys  []*watchedKey // includes all those with keyArrived
 }
 
-func (s *subscribedShard) isSubscribed() bool { return s.upstream != nil && !s.upstream.isClosed }
+func (s *subscribedShard) isSubscribed() bool {
+	return s.upstream != nil && !s.upstream.isClosed && s.targets.unvisitedCount == 0
+}
 
 // isAcknowledged reports whether the current leader has the subscription with sequence.
 func (s *subscribedShard) isAcknowledged(sequence uint64) bool {
@@ -80,7 +83,11 @@ func (h *Hub) addTargets(number uint32, targets []target, s subscriber) uint64 {
 
 // subscribe tells the shard's leader of targets that were added to its index. Without one, followLeaders does.
 func (h *Hub) subscribe(number uint32, added []target) {
-	if shard := &h.shards[number]; len(added) > 0 && shard.upstream != nil {
+	shard := &h.shards[number]
+	for _, t := range added {
+		shard.targets.add(t)
+	}
+	if len(added) > 0 && shard.upstream != nil {
 		shard.lastSequence = h.sendSubscription(number, added, false)
 	}
 }
@@ -99,7 +106,11 @@ func (h *Hub) removeTargets(number uint32, targets []target, s subscriber) {
 
 // unsubscribe tells the shard's leader of targets that were removed from its index.
 func (h *Hub) unsubscribe(number uint32, removed []target) {
-	if shard := &h.shards[number]; shard.isEmpty() {
+	shard := &h.shards[number]
+	for _, t := range removed {
+		shard.targets.remove(t)
+	}
+	if shard.isEmpty() {
 		h.detachShard(number)
 		*shard = subscribedShard{}
 	} else if len(removed) > 0 && shard.upstream != nil {
@@ -108,31 +119,40 @@ func (h *Hub) unsubscribe(number uint32, removed []target) {
 }
 
 func (h *Hub) sendSubscription(number uint32, targets []target, remove bool) (sequence uint64) {
+	subscription := h.startSubscription(number, remove)
+	for _, t := range targets {
+		addSubscribedTarget(subscription, t, h.findKey(t))
+	}
+	return subscription.Sequence
+}
+
+// startSubscription returns a message without targets, which the next flush sends unless the shard's stream is closed.
+func (h *Hub) startSubscription(number uint32, remove bool) *wire.WatchSubscription {
 	u := h.shards[number].upstream
 	h.lastSequence++
-	if u.isClosed {
-		return h.lastSequence
+	subscription := &wire.WatchSubscription{
+		Stream: u.id, OpensStream: !u.isOpened, Sequence: h.lastSequence, Shard: number, Remove: remove, AsksLocations: !remove,
 	}
-	subscription := &wire.WatchSubscription{Stream: u.id, OpensStream: !u.isOpened, Sequence: h.lastSequence, Shard: number, Remove: remove}
-	subscription.AsksLocations = !remove
-	for _, t := range targets {
-		k := h.findKey(t)
-		if k != nil {
-			k.sequence = h.lastSequence
-		}
-		switch {
-		case t.isPrefix:
-			subscription.Prefixes = append(subscription.Prefixes, t.text)
-		case k != nil && k.state == keyDeparted:
-			subscription.MovedKeys = append(subscription.MovedKeys, t.text)
-		default:
-			subscription.Keys = append(subscription.Keys, t.text)
-		}
+	if !u.isClosed {
+		batch := h.Links.Send(u.server)
+		u.isOpened, batch.WatchSubscriptions = true, append(batch.WatchSubscriptions, subscription)
 	}
-	u.isOpened = true
-	batch := h.Links.Send(u.server)
-	batch.WatchSubscriptions = append(batch.WatchSubscriptions, subscription)
-	return h.lastSequence
+	return subscription
+}
+
+// addSubscribedTarget takes the result of findKey for t.
+func addSubscribedTarget(subscription *wire.WatchSubscription, t target, k *watchedKey) {
+	if k != nil {
+		k.sequence = subscription.Sequence
+	}
+	switch {
+	case t.isPrefix:
+		subscription.Prefixes = append(subscription.Prefixes, t.text)
+	case k != nil && k.state == keyDeparted:
+		subscription.MovedKeys = append(subscription.MovedKeys, t.text)
+	default:
+		subscription.Keys = append(subscription.Keys, t.text)
+	}
 }
 
 func (h *Hub) findUpstream(server uint32) *upstream {
@@ -158,6 +178,7 @@ func (h *Hub) detachShard(number uint32) {
 	if shard.upstream != nil {
 		h.sendSubscription(number, nil, true)
 		shard.upstream.shardCount--
+		shard.saveResumePoint()
 		shard.upstream, shard.resolvedTime, shard.locks = nil, 0, nil
 	}
 }
@@ -178,36 +199,21 @@ func (h *Hub) followLeader(number uint32) {
 	if u := shard.upstream; u != nil && (u.isClosed || u.server != leader || shard.routeEpoch != epoch) {
 		h.detachShard(number)
 	}
-	if shard.upstream != nil || leader == 0 || h.Process.Now < shard.retryAt || !h.canSubscribe() {
-		return
-	}
-	if shard.upstream = h.findUpstream(leader); shard.upstream == nil {
-		shard.upstream = &upstream{id: h.Process.DrawID(), server: leader, heardAt: h.Process.Now}
-		h.upstreams = append(h.upstreams, shard.upstream)
-	}
-	shard.upstream.shardCount++
-	shard.routeEpoch, shard.retryAt = epoch, h.Process.Now+resubscribeDelay
-	h.startGeneration(number)
-}
-
-// startGeneration subscribes to all targets of a shard, and reports the gap to their subscribers. A departed key
-// has no gap, because the leader sends its body.
-func (h *Hub) startGeneration(number uint32) {
-	shard := &h.shards[number]
-	targets := shard.listTargets()
-	h.spentTargetCount += len(targets)
-	for _, t := range targets {
-		if k := h.findKey(t); k != nil && k.state == keyDeparted {
-			continue
-		} else if k != nil {
-			h.awaitLocation(k)
+	if shard.upstream == nil {
+		if leader == 0 || h.Process.Now < shard.retryAt || !h.canSubscribe() {
+			return
 		}
-		for _, s := range shard.subscribers[t] {
-			s.missChanges(h, t)
+		if shard.upstream = h.findUpstream(leader); shard.upstream == nil {
+			shard.upstream = &upstream{id: h.Process.DrawID(), server: leader, heardAt: h.Process.Now}
+			h.upstreams = append(h.upstreams, shard.upstream)
 		}
+		shard.upstream.shardCount++
+		shard.routeEpoch, shard.retryAt = epoch, h.Process.Now+resubscribeDelay
+		shard.targets.startVisit()
 	}
-	shard.generation = h.sendSubscription(number, targets, false)
-	shard.lastSequence = shard.generation
+	for shard.targets.unvisitedCount > 0 && h.canSubscribe() {
+		h.resubscribeBatch(number)
+	}
 }
 
 func (h *Hub) tickUpstreams() {
@@ -268,14 +274,14 @@ func (h *Hub) applyPush(u *upstream, push *wire.WatchPush) {
 		}
 	}
 	for i, number := range push.Shards {
-		if shard := &h.shards[number]; shard.upstream == u {
+		if shard := &h.shards[number]; shard.upstream == u && shard.isAcknowledged(0) { // else it may not cover all targets
 			shard.resolvedTime, shard.resolvedPush = push.ResolvedTimes[i], h.pushCount
 			shard.locks = nil
 			h.settleArrivedKeys(number)
 		}
 	}
 	for _, lock := range push.Locks {
-		if shard := &h.shards[h.findShard(lock.Key)]; shard.upstream == u {
+		if shard := &h.shards[h.findShard(lock.Key)]; shard.upstream == u && shard.isAcknowledged(0) {
 			shard.locks, shard.areLocksSorted = append(shard.locks, lock), false
 		}
 	}

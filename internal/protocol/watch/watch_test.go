@@ -22,21 +22,23 @@ const (
 // Client n has the watch with ID n.
 type harness struct {
 	*Hub
-	publisher     *Publisher
-	locks         map[string]uint64
-	movedObjects  map[string]*movedObject
-	isUnconfirmed bool
-	frames        []*wire.WatchFrame
-	isSlowClient  bool
-	sentItemCount int
-	versions      map[string]uint64 // of the stored objects, other than those of movedObjects
-	pageValue     string            // of every key
-	lastRound     uint64
-	pageCount     int
-	linkDelay     time.Duration // each way between the hub and the leaders
-	sentBatches   []sentBatch
-	pageLoadTime  time.Duration
-	pageReadyAt   map[string]time.Duration // by key; needed if pageLoadTime is set
+	publisher        *Publisher
+	locks            map[string]uint64
+	movedObjects     map[string]*movedObject
+	isUnconfirmed    bool
+	frames           []*wire.WatchFrame
+	isSlowClient     bool
+	sentItemCount    int
+	versions         map[string]uint64            // of the stored objects, other than those of movedObjects
+	lastChanges      map[string]*wire.WatchChange // by key
+	versionReadCount int
+	pageValue        string // of every key
+	lastRound        uint64
+	pageCount        int
+	linkDelay        time.Duration // each way between the hub and the leaders
+	sentBatches      []sentBatch
+	pageLoadTime     time.Duration
+	pageReadyAt      map[string]time.Duration // by key; needed if pageLoadTime is set
 }
 
 // isPageLoading reports whether the first request for the page of key is more recent than pageLoadTime.
@@ -95,6 +97,7 @@ func newHarness(limitBytes int) *harness {
 		layout.Shards[shard] = &wire.ReplicaSet{}
 	}
 	h, state := &harness{movedObjects: map[string]*movedObject{}, versions: map[string]uint64{}}, nodestate.NewState(testServer, 1, layout)
+	h.lastChanges = map[string]*wire.WatchChange{}
 	links := link.NewTable(state, h)
 	h.publisher = NewPublisher(state, links, h)
 	h.Hub = NewHub(HubConfig{
@@ -130,7 +133,8 @@ func (h *harness) changeLeader(key string) {
 func (h *harness) publish(key, value string, time, latestTime uint64) {
 	h.versions[key]++
 	item := &wire.Item{Key: key, Content: []byte(value), Version: h.versions[key]}
-	h.publisher.PublishChange(h.findShard(key), &wire.WatchChange{Item: item, Time: time, LatestTime: latestTime})
+	h.lastChanges[key] = &wire.WatchChange{Item: item, Time: time, LatestTime: latestTime}
+	h.publisher.PublishChange(h.findShard(key), h.lastChanges[key])
 }
 
 // tick acts as the clients too: each loads at once, and reports every frame.
