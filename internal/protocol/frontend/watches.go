@@ -15,7 +15,7 @@ import (
 const maxWatchQueueBytes = 12 << 20
 
 func (h *Frontend) newWatchHub(getQueueBytes func(client uint32) int) *watch.Hub {
-	scanner := &session{} // many clients may share a live query, so its scans belong to none
+	scanner := &session{} // many clients may share a live query, so its scans belong to none, like the samples of locations
 	return watch.NewHub(watch.HubConfig{
 		Process: h.process, Links: h.links, Routes: h.routes,
 		TargetBytes: h.limits.WatchBytes, BacklogBytes: h.limits.WatchBytes, QueryBytes: h.limits.LiveQueryBytes,
@@ -45,6 +45,11 @@ func (h *Frontend) newWatchHub(getQueueBytes func(client uint32) int) *watch.Hub
 		},
 		IsIndexRebuilt: func(x *index.Index) bool { return slices.ContainsFunc(h.catalogs.current.ListIndexes(), x.IsRebuiltAs) },
 		RefreshCatalog: h.catalogs.refreshCatalog,
+		ChooseShard:    func(key string, nearbyLocation uint32) uint32 { return h.locator.chooseShard(key, 0, nearbyLocation) },
+		LocateKey: func(key string, done func(*wire.Response)) {
+			read := &wire.ReadRequest{Keys: []string{key}, Counters: []string{wire.LocationOnly}, SkipsCache: true}
+			h.calls.startCalls(scanner, h.locator.splitRead(read), false, done)
+		},
 		Scan: func(request *wire.ScanRequest, done func(*wire.Response)) {
 			calls := make([]call, 1)
 			calls[0].request.Shard, calls[0].request.Scan = request.Shard, request

@@ -51,6 +51,10 @@ type HubConfig struct {
 	IsIndexRebuilt func(x *index.Index) bool
 	// RefreshCatalog updates this server's catalog in the background.
 	RefreshCatalog func()
+	// ChooseShard returns the shard to ask for key first: that of a hint, else that of nearbyLocation, else its directory.
+	ChooseShard func(key string, nearbyLocation uint32) uint32
+	// LocateKey reads the location of key, and calls done with the response, possibly before it returns.
+	LocateKey func(key string, done func(*wire.Response))
 	// Scan sends request to its shard's leader, and calls done with the response, possibly before it returns.
 	Scan func(request *wire.ScanRequest, done func(*wire.Response))
 }

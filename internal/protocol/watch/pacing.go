@@ -21,6 +21,7 @@ type subscriptionPacer struct {
 	// spentTargetCount falls by targetsPerTick per tick. A shard or watcher may exceed that, and then delays the next.
 	spentTargetCount int
 	queuedWatchers   []*watcher // in order of arrival; may include closed ones
+	sampledWatchers  []*watcher // have left queuedWatchers for startSampling, and precede them now
 	// removedTargetCount is the like of spentTargetCount for the subscriptions of closedOwners.
 	removedTargetCount int
 	closedOwners       []subscriptionOwner // in order of closing
@@ -40,9 +41,13 @@ func (h *Hub) isShardPaced(number uint32) bool {
 }
 
 func (h *Hub) startQueuedWatchers() {
-	for len(h.queuedWatchers) > 0 && h.canSubscribe() {
-		w := h.queuedWatchers[0]
-		if h.queuedWatchers = fifo.RemoveAt(h.queuedWatchers, 0); !w.isClosed {
+	for len(h.sampledWatchers)+len(h.queuedWatchers) > 0 && h.canSubscribe() {
+		queue := &h.sampledWatchers
+		if len(*queue) == 0 {
+			queue = &h.queuedWatchers
+		}
+		w := (*queue)[0]
+		if *queue = fifo.RemoveAt(*queue, 0); !w.isClosed && (w.isSampled || !h.startSampling(w)) {
 			h.subscribeWatcher(w)
 		}
 	}
@@ -53,7 +58,7 @@ func (h *Hub) subscribeWatcher(w *watcher) {
 	targetsByShard := map[uint32][]target{}
 	isListed := map[target]bool{}
 	for _, t := range w.queuedTargets {
-		if shard := h.findShard(t.text); !isListed[t] {
+		if shard := h.chooseShard(w, t); !isListed[t] {
 			targetsByShard[shard], isListed[t] = append(targetsByShard[shard], t), true
 		}
 	}

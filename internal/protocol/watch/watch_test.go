@@ -106,7 +106,7 @@ func newHarness(limitBytes int) *harness {
 		QueryBytes: limitBytes, CanRead: func(uint32, string) bool { return true },
 		SendFrame: func(_ uint32, frame *wire.WatchFrame) { h.frames = append(h.frames, frame) },
 		IsLoading: func(uint32) bool { return false }, IsCongested: func(uint32) bool { return false },
-		Scan: h.scanVersions, RecordLeader: func(uint32, uint32) {},
+		ChooseShard: h.chooseHintedShard, LocateKey: h.locateKey, Scan: h.scanVersions, RecordLeader: func(uint32, uint32) {},
 	})
 	for shard := range layout.Shards {
 		h.Routes.HandleRoute(testServer, &wire.Route{Shard: uint32(shard), Leader: testServer, Round: 1})

@@ -81,6 +81,7 @@ type watcher struct {
 	isClosed        bool
 
 	loadSlot
+	locationGuess
 }
 
 func (w *watcher) isBlocked() bool { return w.position-w.reportedPosition >= wire.WatchWindow }

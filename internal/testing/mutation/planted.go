@@ -214,6 +214,8 @@ var Bugs = []Bug{
 	{"relayed_push_overtakes_changes", "protocol/watch/relay.go", " && relayed.DirectNumber == u.directNumber", ""},
 	{"watch_ignores_locks", "protocol/watch/watcher.go", "if len(shard.locks) > 0 {", "if false {"},
 	{"watch_gap_ignores_versions", "protocol/watch/moves.go", "changedKeys = []string{k.text}", "_ = k"},
+	{"resumption_ignores_applied_writes", "protocol/participant/watches.go", "changeTime >= since", "changeTime < 0"},
+	{"resumption_ignores_open_votes", "protocol/participant/watches.go", " || l.objects.locks.Find(key) != nil", ""},
 	{"watch_listing_ignores_deletions", "protocol/watch/listing.go", "if scanned[key] == absentVersion {", "if false {"},
 	{"reopened_watch_ignores_versions", "protocol/watch/resumption.go", "!h.keys[t.text].hasVersion(w.held.findVersion(t.text))", "false"},
 	{"recovery_ignores_vote_times", "protocol/coordinator/recovery.go", "r.commitTime = max(r.commitTime, answer.Time)", ""},

@@ -71,6 +71,9 @@ var quickerTests = map[string]string{
 	"live_totals_of_partial_range":   "TestLiveCountWithALimitReadsPastItsFirstPages",
 	"live_query_never_rewinds":       "TestLiveQueryProgressesWhileNewMembersKeepChanging",
 
+	"resumption_ignores_applied_writes": "TestWatchesOfToggledObjectsAcrossRepeatedFailovers",
+	"resumption_ignores_open_votes":     "TestWatchesOfToggledObjectsAcrossRepeatedFailovers",
+
 	"call_batch_ignores_missed_write": "TestSequencedCallsUnderRandomFaults",
 	"call_batch_has_prepared_read":    "TestSequencedCallsUnderRandomFaults",
 	"call_batch_merges_any_change":    "TestSequencedCallsUnderRandomFaults",
