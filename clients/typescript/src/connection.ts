@@ -176,6 +176,12 @@ export class Connection {
     return this.#ping !== undefined;
   }
 
+  /** True unless a call other than a watcher's opening or report is pending. */
+  get servesOnlyWatches(): boolean {
+    for (const { request } of this.#pendingCalls.values()) if (request.operation.case !== "watch") return false;
+    return true;
+  }
+
   /** Asks the server for a batch, unless a ping is unanswered. */
   sendPing(): void {
     if (this.#ping) return;

@@ -25,10 +25,10 @@ export function rotateRandomly<T>(items: T[]): T[] {
 
 /**
  * Returns the first connection that open returns for one of candidates. Each call starts
- * when another fails, or after dialStaggerMs. It rejects once open has failed for every candidate, and repeats
+ * when another fails, or after staggerMs. It rejects once open has failed for every candidate, and repeats
  * the failed calls until then, so that a silent server does not hide one that has returned.
  */
-export function openFirst<T>(candidates: T[], open: (candidate: T) => Promise<Connection>): Promise<Connection> {
+export function openFirst<T>(candidates: T[], open: (candidate: T) => Promise<Connection>, staggerMs = dialStaggerMs): Promise<Connection> {
   if (candidates.length === 0) return Promise.reject(new QGraphError("unavailable", "no other server is known"));
   const remaining = [...candidates];
   const reasons: string[] = [];
@@ -58,7 +58,7 @@ export function openFirst<T>(candidates: T[], open: (candidate: T) => Promise<Co
       clearTimeout(timer);
       const candidate = remaining.shift();
       if (candidate === undefined || isSettled) return;
-      timer = setTimeout(openNext, dialStaggerMs);
+      timer = setTimeout(openNext, staggerMs);
       void openCandidate(candidate, false);
     };
     openNext();

@@ -17,6 +17,9 @@ const sessionServerChangeIntervalMs = 10_000;
 const minUnhealthySessionServerLifetimeMs = 5000;
 /** The least time between two searches for a probe server. */
 const probeServerIntervalMs = 1000;
+/** Each of a server's thousands of watchers notices a short stall, and their dials would prolong it. So they dial later, and one server at a time. */
+const watcherProbeDelayMs = 250;
+const watcherDialStaggerMs = 1000;
 const probeServerPollMs = 25;
 const minDetourDialMs = 50;
 /** How long an idle client stays disconnected. It learns of new servers only while it is connected. */
@@ -209,7 +212,8 @@ export class Router {
     if (urls.length === 0 || sessionServer.welcome.server === 0 || performance.now() < this.#probeServerAllowedAtMs) return;
     this.#probeServerAllowedAtMs = Infinity;
     const candidates = rotateRandomly(urls).slice(0, 3); // spreads the clients of a failed server
-    const dialing = this.#getToken().then((token) => this.#dialAny(candidates, token, sessionServer));
+    const staggerMs = sessionServer.servesOnlyWatches ? watcherDialStaggerMs : undefined;
+    const dialing = this.#getToken().then((token) => this.#dialAny(candidates, token, sessionServer, staggerMs));
     const probeServer = await dialing.catch(() => undefined);
     let isReported = false;
     probeServer?.batchListeners.add((batch) => (isReported = !batch.isUnhealthySessionServer && batch.unresponsiveServers.includes(sessionServer.welcome.server)));
@@ -257,8 +261,8 @@ export class Router {
   }
 
   /** Returns a connection to the first usable server at urls. It does not dial excluded. */
-  async #dialAny(urls: string[], token: string, excluded?: Endpoint): Promise<Connection> {
-    return openFirst(urls, async (url) => {
+  async #dialAny(urls: string[], token: string, excluded?: Endpoint, staggerMs?: number): Promise<Connection> {
+    const dialUrl = async (url: string) => {
       try {
         const endpoints = (await listEndpoints(url)).filter((endpoint) => !isSameEndpoint(endpoint, excluded));
         const getRank = (endpoint: Endpoint) => Number(isSameEndpoint(endpoint, this.#previousSessionServer));
@@ -269,7 +273,8 @@ export class Router {
         if (hasCode(error, "closed", "permission_denied", "invalid")) throw error;
         throw new Error(`${url}: ${(error as Error).message}`);
       }
-    });
+    };
+    return openFirst(urls, dialUrl, staggerMs);
   }
 
   /** Accepts the client's own cluster. At a configured URL it also accepts its promoted standby or, if it is unreachable, its promoted copy. */
@@ -308,7 +313,8 @@ export class Router {
     connection.clientTime = this.#clientTime;
     connection.onDownload = () => (this.downloadedAtMs = performance.now());
     connection.onLate = (delayMs) => {
-      if (connection === this.#sessionServer && delayMs > connection.handshakeMs) void this.#consultProbeServer(connection);
+      const minDelayMs = connection.handshakeMs + (connection.servesOnlyWatches ? watcherProbeDelayMs : 0);
+      if (connection === this.#sessionServer && delayMs > minDelayMs) void this.#consultProbeServer(connection);
     };
     connection.closeListeners.add(() => {
       this.#connections.delete(connection);

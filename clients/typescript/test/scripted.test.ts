@@ -98,6 +98,29 @@ test("a watch survives a stopping session server", async (context) => {
   assert.equal((await readFirstFrame(context, { keys: ["a"] }, { pageCount: 0, refusalCount: 2 })).objects.length, 1);
 });
 
+test("a client that only watches dials one other server while all are slow", async (context) => {
+  const silentServers = Array.from({ length: 3 }, () => new WebSocketServer({ host: "127.0.0.1", port: 0 }));
+  await Promise.all(silentServers.map((server) => once(server, "listening")));
+  let [dialCount, isStalled] = [0, false];
+  for (const server of silentServers) {
+    server.on("connection", () => dialCount++);
+    context.after(() => (server.close(), server.clients.forEach((socket) => socket.terminate())));
+  }
+  const httpAddresses = silentServers.map((server) => `127.0.0.1:${(server.address() as AddressInfo).port}`);
+  const openSession = (_: unknown, socket: WebSocket): Answer => {
+    socket.send = () => (isStalled = true);
+    return () => ({});
+  };
+  const client = await connect(context, (await startServer(context, openSession, { server: 1, httpAddresses })).address);
+  const watcher = client.watch({ keys: ["a"] });
+  const reading = watcher[Symbol.asyncIterator]().next();
+  await waitUntil(() => isStalled && dialCount > 0);
+  await sleep(600);
+  watcher.close();
+  await reading;
+  assert.equal(dialCount, 1);
+});
+
 test("a client with one URL dials it again to leave an isolated server", async (context) => {
   let connectionCount = 0;
   const { address } = await startServer(context, (send) => {
