@@ -7,4 +7,4 @@
 - **Cost.** A promise behind a getter is not found. A `Proxy` cannot be recognised in a browser, so its traps for keys, descriptors and the prototype still run. On shared cores, TypeScript's check took 59 to 118 ms for 100,000 objects, 20 to 50 ms for 100,000 numbers, and about 0.01 ms for one object.
 - **Tests.** `completion.test.ts`, and `test_check_of_a_result_calls_no_method_of_a_subclass`.
 
-**A fault of this fix,** found by a model-run test: the promises of zone.js have their tag in a getter, so they passed the check, and an update committed without their writes. The check now also asks `instanceof Promise`, and `completion.test.ts` has that case.
+**A fault of this fix,** found by a model-run test: the promises of zone.js have their tag in a getter, so they passed the check, and an update committed without their writes. The check now [looks for a `then` method](bluebird-promise-passed-the-result-check.md), and `completion.test.ts` has that case.

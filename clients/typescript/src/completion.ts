@@ -1,10 +1,10 @@
 import { QGraphError } from "./errors.js";
 
-/** Returns Symbol.toStringTag of value if that is a data property, own or inherited. */
-function findTag(value: object | null): unknown {
+/** Returns value[key] if that is a data property, own or inherited. */
+function findDataProperty(value: object | null, key: PropertyKey): unknown {
   if (value === null) return undefined;
-  const descriptor = Object.getOwnPropertyDescriptor(value, Symbol.toStringTag);
-  return descriptor ? descriptor.value : findTag(Object.getPrototypeOf(value));
+  const descriptor = Object.getOwnPropertyDescriptor(value, key);
+  return descriptor ? descriptor.value : findDataProperty(Object.getPrototypeOf(value), key);
 }
 
 /** Calls no getter and no overridden method, and skips the holes of an array. */
@@ -18,7 +18,8 @@ function listElements(value: object): unknown[] {
 
 function inspectValue(value: object): { tag?: unknown; elements: unknown[] } {
   try {
-    return { tag: value instanceof Promise ? "Promise" : findTag(value), elements: listElements(value) };
+    const isThenable = typeof findDataProperty(value, "then") === "function"; // what `await` waits for, from any library
+    return { tag: isThenable ? "Promise" : findDataProperty(value, Symbol.toStringTag), elements: listElements(value) };
   } catch {
     return { elements: [] }; // a revoked Proxy, or a Proxy of a Set or Map
   }

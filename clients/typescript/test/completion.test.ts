@@ -9,6 +9,7 @@ test("the check of a result calls no getter and no iterator of the application",
   const methods = { [Symbol.iterator]: countCall, keys: countCall, values: countCall };
   const results = [
     Object.defineProperty({}, "total", getter),
+    Object.defineProperty({}, "then", getter),
     Object.defineProperty([], 0, getter),
     Object.create(Object.defineProperty({}, Symbol.toStringTag, getter)),
     ...[[], new Set(), new Map()].map((container) => Object.assign(container, methods)),
@@ -40,4 +41,12 @@ test("a result may contain proxies that cannot be inspected", () => {
 test("the check of a result finds a promise whose tag is a getter, as with zone.js", () => {
   const promise = Object.defineProperty(Promise.resolve(), Symbol.toStringTag, { get: () => "Promise" });
   assert.throws(() => requireCompletion("body", [promise]), { code: "invalid" });
+});
+
+test("the check of a result finds a promise that only has a then method, as with Bluebird", () => {
+  class LibraryPromise {
+    then(): void {}
+  }
+  assert.throws(() => requireCompletion("body", [new LibraryPromise()]), { code: "invalid" });
+  assert.doesNotThrow(() => requireCompletion("body", [{ if: "late", then: "reassign" }]));
 });
