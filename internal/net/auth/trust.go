@@ -142,8 +142,13 @@ func LoadClientTLS(caPath, certificatePath string) (*tls.Config, error) {
 	return config, nil
 }
 
+// loadCertificate reads path once, because it may be a pipe.
 func loadCertificate(path string) (*tls.Certificate, error) {
-	certificate, err := tls.LoadX509KeyPair(path, path)
+	var certificate tls.Certificate
+	content, err := os.ReadFile(path)
+	if err == nil {
+		certificate, err = tls.X509KeyPair(content, content)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("load the certificate and key in %s: %w", path, err)
 	}
