@@ -85,7 +85,7 @@ func newFunctionListCommand(connection *connectionFlags) *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			request := &wire.FunctionRequest{Operation: &wire.FunctionRequest_List{List: true}}
-			response, err := sendFunctionRequest(command.Context(), connection, &wire.AdminRequest{Functions: request})
+			response, err := sendFunctionRequest(command.Context(), connection, &wire.AdminRequest{Functions: request}, new(uint64))
 			if err != nil {
 				return err
 			}
@@ -126,8 +126,9 @@ func newFunctionRemoveCommand(connection *connectionFlags) *cobra.Command {
 func sendFunctionChange(
 	command *cobra.Command, connection *connectionFlags, request *wire.FunctionRequest,
 ) (*wire.FunctionResponse, error) {
+	var primaryID uint64
 	callAnyServer := func(ctx context.Context, request *wire.AdminRequest) (*wire.AdminResponse, error) {
-		return sendFunctionRequest(ctx, connection, request)
+		return sendFunctionRequest(ctx, connection, request, &primaryID)
 	}
 	response, err := metadata.SendChange(command.Context(), callAnyServer, &wire.AdminRequest{Functions: request})
 	if err == nil {
@@ -137,7 +138,8 @@ func sendFunctionChange(
 }
 
 // sendFunctionRequest tries each address until a server completes request, or refuses it for a lasting cause.
-func sendFunctionRequest(ctx context.Context, connection *connectionFlags, request *wire.AdminRequest) (*wire.AdminResponse, error) {
+// It sets primaryID to the cluster that gets a change, and skips the others from then on: they cannot tell whether that has been applied.
+func sendFunctionRequest(ctx context.Context, connection *connectionFlags, request *wire.AdminRequest, primaryID *uint64) (*wire.AdminResponse, error) {
 	caller, err := connection.newCaller()
 	if err != nil {
 		return nil, err
@@ -148,14 +150,13 @@ func sendFunctionRequest(ctx context.Context, connection *connectionFlags, reque
 		return caller.Call(ctx, address, request)
 	}
 	var failures []error
-	var primaryID uint64 // it may have applied request, and another cluster would not recognize a repetition
 	for _, address := range connection.addresses {
 		response, err := callServer(address, functionProbeTimeout, &wire.AdminRequest{GetLayout: true})
-		if layout := response.GetLayout(); err == nil && primaryID != 0 && layout.GetClusterId() != primaryID {
-			err = txn.NewClusterChangedError(primaryID, layout.GetClusterId())
+		if layout := response.GetLayout(); err == nil && *primaryID != 0 && layout.GetClusterId() != *primaryID {
+			err = txn.NewClusterChangedError(*primaryID, layout.GetClusterId())
 		} else if err == nil {
 			if request.MetadataCondition != nil && !layout.RefusesApplications() {
-				primaryID = layout.GetClusterId()
+				*primaryID = layout.GetClusterId()
 			}
 			response, err = callServer(address, functionRequestTimeout, request)
 		}

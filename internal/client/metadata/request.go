@@ -15,7 +15,7 @@ import (
 type CallFunc func(ctx context.Context, request *wire.AdminRequest) (*wire.AdminResponse, error)
 
 // SendChange sends a request that changes the metadata. It takes effect at most once, and no copy of it does so after a
-// request that starts later. An error wraps ErrOutcomeUnknown unless the request was refused or never sent.
+// request that starts later. An error wraps ErrOutcomeUnknown unless the request was invalid or never sent.
 func SendChange(ctx context.Context, call CallFunc, request *wire.AdminRequest) (*wire.AdminResponse, error) {
 	response, err := call(ctx, &wire.AdminRequest{GetMetadataVersion: true})
 	if isFailure(err, txn.ErrInvalid) {
@@ -31,9 +31,9 @@ func SendChange(ctx context.Context, call CallFunc, request *wire.AdminRequest) 
 		switch {
 		case isFailure(err, txn.ErrInvalid) && mayBeReplaced(ctx, call):
 			return nil, fmt.Errorf("%w; if a promotion ran meanwhile, %w", err, ErrOutcomeUnknown)
-		case isFailure(err, txn.ErrInvalid) || isFailure(err, txn.ErrPermissionDenied):
+		case isFailure(err, txn.ErrInvalid):
 			return nil, err
-		case err != nil:
+		case err != nil: // also a denial: reading the version needed the same right, which may have ended after an earlier copy
 			return nil, fmt.Errorf("%w; %w", err, ErrOutcomeUnknown)
 		case !response.IsOutdated:
 			return response, nil
