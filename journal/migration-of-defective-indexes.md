@@ -21,7 +21,7 @@ and an expiry with `hold = null` deleted objects whose `hold` was an array. Sepa
 - A `:nocase` index is not suspended. It refuses only values and bounds with Cherokee letters, and its live queries continue on the replacement. A range between other scripts can still order such an object wrongly until then.
 - Only indexes with `:nocase` get encoding 2, and a standby of version 3 holds those with encoding 1 until its own upgrade.
   My first version refused them there. A model-run test showed that this stopped the follower, and the promotion too, when the primary was upgraded first. A follower of 65449ab still stops until it is replaced.
-  A unique index with a Cherokee condition is still refused until that upgrade. When I admitted it too, objects that collided only under encoding 1 stopped the standby for good in a model-run test.
+  A unique index with a Cherokee condition is [still refused](primary-upgraded-before-its-standby.md) until that upgrade. When I admitted it too, objects that collided only under encoding 1 stopped the standby for good in a model-run test.
 - These replacements, also in a standby, may exceed the limit of 64 indexes. The same test showed that a full registry stayed suspended otherwise.
 
 Live queries used to look their index up by name, and found the dropping one. They now use its ID.

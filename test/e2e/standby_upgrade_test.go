@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -17,6 +18,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/client/session"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // startReleasedPair returns a primary, its seeded standby, and their follower.
@@ -162,4 +164,47 @@ func TestRollingUpgradeOfStandbyWithAPendingFence(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestRollingUpgradeOfAPrimaryBeforeItsStandbyAllowsAPromotion(t *testing.T) {
+	north, south, follower := startReleasedPair(t)
+	newBinary, northFlag, southFlag := clustertest.BuildBinary(t), north.servers.formatAddressFlag(), south.servers.formatAddressFlag()
+	north.runReleased("index", "create", "plate", "--prefix=truck/", "--field=plate", "--unique", `--where=owner:nocase != "Ꭰ"`)
+	requireNoError(t, follower.Kill()) // the released follower needs cluster version 3
+	south.startCommand(newBinary, "standby", "follow")
+	north.upgradeServers(newBinary)
+	waitUntil(t, func() error {
+		if warnings := getStatusReport(t, north.servers[0].address).IndexWarnings; len(warnings) > 0 {
+			return fmt.Errorf("the warnings are %v, expected none", warnings)
+		}
+		return nil
+	})
+	expectSuccess(t, "put", "truck/1", `{"plate":"A"}`, northFlag)
+	cursor, _ := north.writeKey()
+
+	const refusal = `a copy of index "plate" needs cluster version 4`
+	var followerErr error
+	waitUntil(t, func() error {
+		text, _, _ := runCommand(t, "status", "--json", southFlag) // a warning fails it
+		if message := gjson.Get(text, "role.standby.error").Str; strings.Contains(message, refusal) {
+			followerErr = fmt.Errorf("the follower has stopped: %s", message)
+		} else if gjson.Get(text, "role.standby.cursor").Str < cursor {
+			return fmt.Errorf("expected a standby with the cursor %s, or its refusal of the index:\n%s", cursor, text)
+		}
+		return nil
+	})
+	north.servers.kill()
+	_, stderr, promotionErr := runCommand(t, "cluster", "promote", "--accept-loss", southFlag)
+	if promotionErr != nil {
+		if !strings.Contains(stderr, refusal) {
+			t.Fatalf("the promotion has failed for another cause: %s", stderr)
+		}
+		promotionErr = fmt.Errorf("the promotion is refused: %s", stderr)
+		south.upgradeServers(newBinary)
+		expectSuccess(t, "cluster", "promote", "--accept-loss", southFlag)
+	}
+	knownbug.ExpectFailure(t, errors.Join(followerErr, promotionErr))
+
+	expectSuccess(t, "put", "truck/2", `{"plate":"B"}`, southFlag)
+	expectFailure(t, "unique index violated", "put", "truck/3", `{"plate":"B"}`, southFlag)
 }

@@ -6,6 +6,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/tidwall/gjson"
 	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
 	"golang.org/x/text/unicode/rangetable"
@@ -53,4 +54,14 @@ func (f *field) checkFolding(text string) error {
 		return fmt.Errorf("field %q keeps the two cases of Cherokee apart until the index has been rebuilt; %s shows its state", f.text, cmdline.FormatInline("index list"))
 	}
 	return nil
+}
+
+// dependsOnCherokeeCase reports whether c may hold for only one case of a Cherokee letter. An ordering also does so if its
+// operand has a character between the two cases, such as a Chinese one.
+func (c *condition) dependsOnCherokeeCase() bool {
+	const firstUpperCase, lastLowerCase = '\u13a0', '\uabbf'
+	isOrdering := strings.ContainsAny(c.operator, "<>")
+	return c.field.swapsCherokee && strings.ContainsFunc(c.field.foldCase(gjson.Parse(quoteLiteral(c.operandText)).Str), func(r rune) bool {
+		return isCherokee(r) || isOrdering && firstUpperCase <= r && r <= lastLowerCase
+	})
 }

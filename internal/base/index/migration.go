@@ -9,8 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tidwall/gjson"
-
 	"github.com/dalmoor-freight/qgraph/internal/base/cmdline"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
@@ -59,9 +57,7 @@ func findDefects(record *wire.IndexRecord) (d defects) {
 	addCause("its build may have missed a duplicate", record.Definition.IsUnique && record.ClusterVersion < wire.Version3, false)
 	if x.hasField(func(f *field) bool { return f.swapsCherokee }) {
 		d.causes = append(d.causes, "it keeps the two cases of Cherokee apart")
-		if hasCondition(func(c condition) bool {
-			return c.field.checkFolding(gjson.Parse(quoteLiteral(c.operandText)).Str) != nil
-		}) {
+		if hasCondition(func(c condition) bool { return c.dependsOnCherokeeCase() }) {
 			d.affectsQueries, d.affectsDeletions = true, true
 		}
 	}

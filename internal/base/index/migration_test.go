@@ -124,6 +124,24 @@ func TestStandbyOfVersion3GetsTheFormerEncodingUntilItsUpgrade(t *testing.T) {
 	}
 }
 
+func TestConditionThatOrdersTheCasesOfCherokeeDifferentlyIsADefect(t *testing.T) {
+	for text, expectedDefect := range map[string]bool{
+		`name:nocase > "中"`: true, `name:nocase <= "a中"`: true, `name:nocase = "\uab70"`: true,
+		`name:nocase != "中"`: false, `name:nocase < "m"`: false, `name:nocase < "한"`: false, `name > "中"`: false,
+	} {
+		definition := newDefinition(text)
+		definition.Fields, definition.PartitionCount, definition.EncodingVersion = []string{"created:time", "plate:nocase"}, 2, strictEncoding
+		record := &wire.IndexRecord{Definition: definition, ClusterVersion: wire.Version3}
+		if AllowsExpiry(record) == expectedDefect {
+			t.Errorf("an index of cluster version 3 with %s: AllowsExpiry is %t", text, expectedDefect)
+		}
+		definition.IsUnique, definition.EncodingVersion = true, foldedCherokeeEncoding
+		if failure := CheckRestorable(definition, &wire.Layout{ClusterVersion: wire.Version3}); (failure != nil) != expectedDefect {
+			t.Errorf("a copy of a unique index with %s has the failure %v, expected one: %t", text, failure, expectedDefect)
+		}
+	}
+}
+
 func TestFullRegistryIsMigrated(t *testing.T) {
 	registry := newRegistry()
 	for number := range MaxIndexCount {
