@@ -14,7 +14,7 @@ Reloading inside a `tls.Config` would also cover commands that use the public cl
 
 **Cost.** Two small files are read for each connection.
 
-**Test.** `TestContinuousBackupFollowsANewAuthority`.
+**Tests.** `TestContinuousBackupFollowsANewAuthority` and `TestFollowerReadsItsCertificateForEachConnection`.
 
 **A fault of this fix,** found by a model-run test: opening a named pipe again blocked for ever. Only regular files are read again (`TestNamedPipeIsNotReadAgain`).
 `function remove` and `standby init` opened the pipe twice, as in 65449ab. A command now keeps its first configuration (`TestCommandLoadsItsAuthorityOnce`).

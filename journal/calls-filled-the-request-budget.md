@@ -19,4 +19,4 @@ Both budgets now use `fairshare.Budget`, whose rule counts the new call too. The
 
 **Cost.** Calls in progress can hold a 16th of `--memory` besides the other requests' 32nd. A call has one more hash and six more map operations.
 
-**Tests.** `TestCallsInProgressLeaveRoomForOtherRequestsClientsAndFunctions`. The original test is unchanged, and passed 20 of 20 runs.
+**Tests.** `TestCallsInProgressLeaveRoomForOtherRequestsClientsAndFunctions` and `TestCallsOfManyClientsLeaveRoomForAnotherFunction`. The original test is unchanged, and passed 20 of 20 runs.

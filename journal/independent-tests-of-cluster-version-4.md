@@ -1,6 +1,6 @@
 # Independent tests of the fixes since 65449ab
 
-Eleven model-run testers, none of whom wrote the code, ran unchanged programs as separate processes on one shared machine. Three tested the code before the fixes, five the fixes, and three the fixes of those finds.
+Twelve model-run testers, none of whom wrote the code, ran unchanged programs as separate processes on one shared machine. Three tested the code before the fixes, five the fixes, and four the fixes of those finds.
 Every one found something. Each find has its own file.
 
 | part | finds | what held |
@@ -16,11 +16,37 @@ Every one found something. Each find has its own file.
 | Second fixes of clients | 5 | 891 cases of `ModifyJSON` against 65449ab; 2,387 Python commits with paused servers and signals |
 | Second fixes of operator's tools | 5 | 22 rounds of racing promotions, and 48 random ones among three clusters |
 | Third fixes | 4 | About 250,000 commits through failed reloads of HAProxy; no change of metadata applied to the wrong cluster |
+| Fourth fixes | 5 | Promises of zone.js, of a subclass and of another realm; a lost response during a switch, with the former primary's addresses first |
 
 The fixes of the last tester's finds were checked only with that tester's scripts and their own tests.
 
 **Changed tests.** The testers judged each existing test that a fix had changed. Three were weaker, and were restored or tightened: the inputs of `ModifyJSON`'s property test, the consumers of two archives, and the late report of an isolation.
 Three tests of `ModifyJSON` keep other fixtures, because its promise has changed. The expected failure of small feed pages now has one seed instead of two.
+
+## Tests without their fixes
+
+These tests had never been seen to fail. A model that wrote none of them undid the essential lines of each fix, one at a time, and ran each test once. Each passes with its fix.
+
+| tests | failed without | passed without, and what fails now |
+|---|---|---|
+| `TestCallsInProgressLeaveRoom…` | the calls' own budget; a client's share | A function's share, and marking a request as a call of its function. The new `TestCallsOfManyClientsLeaveRoomForAnotherFunction` sends requests from six sessions. |
+| `TestRemovedAuthorityEndsItsConnections` | the check; the signer of a token, of a certificate, and of a link | |
+| `TestRightsOfAnIsolatedServerExpire` | the time limit; the invalidation | The server's report of its isolation. The new `TestIsolatedServerStopsAcceptingTokens` takes over 30 s. |
+| `TestOnlyItsCallerAnd…` | the stored hash; the denial | |
+| The index package's tests of the migration and of folding | the folding; the refusal of queries; the migration; the stop of an expiry; the suspension in a restore; the room in a full registry; a standby's former encoding; the defect of a condition; the refusal of a unique index | |
+| `TestRollingUpgradeMigratesIndexes`, from 65449ab | the folding; the servers' migration | The continuation of a live query, probably because the last restart had reopened it. The watcher now keeps to the first server. |
+| `TestCommandLoadsItsAuthorityOnce` | the kept configuration | The follower's reload. `TestFollowerReadsItsCertificateForEachConnection` is new. |
+| `TestRefusalOfAChangeIsDefiniteOnlyFromAPrimary` | the read of the layout | The cases of a fenced and of a silent cluster, which it now has |
+| `completion.test.ts` | the rule for promises; the reading by descriptors | |
+| `TestRenameKeepsSumsAndRangeRightsAtEachStep` | keeping the summed member; keeping the range's member | It repeats the recipe's steps, so it cannot notice an edit of the manual's list. That stays. |
+| The board's `depots_tls.test.ts` | the depot in the link; a page that asks only for its own token; a head office without the admin right | |
+| `TestRollingUpgradeOfSwitchedClustersRaisesTheirCursors` | the jump; the cursor's text; the refusal of a switch to version 3 | |
+| The unit tests of cursors, jumps, the age of changes and page cursors | the cursor's text; both conversions of time; the index's hash | |
+| `TestPageCursorContinuesAfterASwitch`, `TestArchiveContinuesAcross…`, and the wait for an index in Go and TypeScript | the index's hash; the archive's guard; the comparison of clusters | |
+| `TestLagIgnoresTheJumpOfAPromotion` | | The conversion of the lag, because no large jump lay within it. It now adds one. |
+| The gateway's tests of page versions | the next position of a scan and of a query; the exception below version 4 | |
+| `TestConditionalTransactionsAreSerializable` | the next position | |
+| The tests of deferred work in TypeScript and Python | the check in `update`, in the handler and in TypeScript's `nest`; the walk of containers | |
 
 ## The reproduction cases
 

@@ -31,7 +31,7 @@ The cause is the same each time: a standby copies objects, and counts everything
 | catalog version in a client's prefixes | equal by counting | a cluster with ancestors mixes its ID in, so released clients are safe too | `TestPrefixesOfTheFormerPrimaryAreReplaced` |
 | index ID in a page cursor | refused | replaced by a hash of the definition | `TestPageCursorContinuesAfterASwitch`, `TestCursorBelongsToTheDefinitionOfItsIndex` |
 | index ID in a wait or a repeated drop | taken for another index | the response has the cluster's ID, and the call fails as unavailable | `TestWaitForAnIndexEndsInAnotherCluster`, `scripted.test.ts` |
-| version of the metadata and functions | each cluster's own | a session or command sends all copies of a change to one cluster | none |
+| version of the metadata and functions | each cluster's own | a session or command sends all copies of a change to one cluster | `TestSuccessorDoesNotMakeTheRefusalOfAFunctionChangeDefinite`, for a command |
 | shard number in a load | indexed the other cluster's routes | is a hint, and is ignored beyond the shard count | `TestImportContinuesInAClusterWithFewerShards` |
 | shard count of a transaction, call, snapshot or watch | each is tied to a cluster ID | unchanged: fails as unavailable | |
 | attempt ID | has the cluster's ID | unchanged: `Resolve` fails | |
@@ -65,7 +65,8 @@ A second one: that a note was enough for released readers of an archive. A model
 that start with `w`, and so restored the state before the jump (10 of 20 objects) with the exit status 0. The writer now first stores a file that such a reader refuses
 (`TestArchiveContinuesAcrossAJumpOfTheCommitClock`).
 
-The tests in `test/standby` failed on the commit before the fix, except that of the lag, which guards the fix itself. A patched simulator passed 600 seeds,
+The tests in `test/standby` failed on the commit before the fix, except that of the lag, which guards the fix itself. It and the other tests
+[fail with their lines undone](independent-tests-of-cluster-version-4.md#tests-without-their-fixes), the lag's only since it was strengthened. A patched simulator passed 600 seeds,
 half of which started with a jump, with 186 further jumps at changes of the layout. That patch is not kept.
 
 ## What remains

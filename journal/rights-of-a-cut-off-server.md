@@ -19,4 +19,4 @@ for as long as it lasts, with the credentials and functions that they have. So t
 
 A server without a majority leads no shard, so it runs no replaced function. `revoked:` lines in `ca.pem` reach cut-off servers without any peer, and work while the metadata's shard is down.
 
-**Test.** `TestRightsOfAnIsolatedServerExpire`.
+**Tests.** `TestRightsOfAnIsolatedServerExpire`, and `TestIsolatedServerStopsAcceptingTokens` on real servers.

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidwall/gjson"
+
 	"github.com/dalmoor-freight/qgraph/internal/net/auth"
 	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
 	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
@@ -49,6 +51,27 @@ func TestContinuousBackupFollowsANewAuthority(t *testing.T) {
 		server.start(t)
 	}
 	expectArchivedWrite("afterwards")
+}
+
+func TestFollowerReadsItsCertificateForEachConnection(t *testing.T) {
+	authority := newFleetAuthority(t)
+	primary, standby := authority.startCluster(t), authority.startCluster(t)
+	requireNoError(t, authority.IssueClient("retired", auth.Rights{Admin: true}, time.Hour))
+	certificatePath := authority.GetClientPath("retired")
+	standby.mustRun("standby", "init", "--primary", primary.address)
+	startBackground(t, exec.Command(standby.binary, "standby", "follow", "--address", standby.address, "--tls-ca", authority.GetTrustPath(), "--tls-cert", certificatePath))
+	standby.waitForStandbyCursor()
+
+	copyPEMFile(t, certificatePath, authority.GetClientPath("operator"))
+	requireNoError(t, primary.changeRevocation("revoke", "retired"))
+	closedAt := time.Now().Add(3 * auth.RecheckInterval) // by then the primary has closed the follower's connections
+	waitUntil(t, func() error {
+		text, err := standby.run("status", "--json")
+		if lagSeconds := gjson.Get(text, "role.standby.lag_seconds"); err == nil && (!lagSeconds.Exists() || lagSeconds.Num+1 > time.Since(closedAt).Seconds()) {
+			return fmt.Errorf("expected a standby that is current as of %v: %s", closedAt, gjson.Get(text, "role.standby"))
+		}
+		return err
+	})
 }
 
 // Such a server opens no connection, so its controller changes no layout. Its HTTP port has another certificate here.

@@ -57,7 +57,9 @@ func TestRollingUpgradeMigratesIndexes(t *testing.T) {
 		putObject(t, client, "user/lower", `{"name":"\uab70\uab71"}`)
 		createReleasedIndex("name", "--prefix=user/", "--field=name:nocase")
 		upgrade(servers[:2])
-		watcher, err := client.Watch(newStepContext(t), qgraph.WatchOptions{Query: &qgraph.Query{Index: "name", Equal: []any{"ANN"}}})
+		// The last restart must not reopen the live query.
+		watchingClient := connect(t, qgraph.Config{Addresses: servers.listAddresses()[:1], DisableDiscovery: true})
+		watcher, err := watchingClient.Watch(newStepContext(t), qgraph.WatchOptions{Query: &qgraph.Query{Index: "name", Equal: []any{"ANN"}}})
 		requireNoError(t, err)
 		defer watcher.Close()
 		_, err = watcher.Next(newStepContext(t))

@@ -16,6 +16,16 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/net/transport"
 )
 
+func TestIsolatedServerStopsAcceptingTokens(t *testing.T) {
+	c := startSecuredCluster(t)
+	token := c.issueToken(t, "monitor")
+	c.waitForResponse(t, 0, "/metrics", token, "200 OK")
+	for _, server := range c.servers[1:] {
+		server.kill()
+	}
+	c.waitForResponse(t, 0, "/metrics", token, "503 Service Unavailable")
+}
+
 func TestResumedServerStreamsNothingToARevokedToken(t *testing.T) {
 	const secret = "written after the revocation"
 	c := startTLSCluster(t)

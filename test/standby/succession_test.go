@@ -287,6 +287,10 @@ func TestLagIgnoresTheJumpOfAPromotion(t *testing.T) {
 	north, south, _ := startPair(t)
 	north.expectSuccess("changes", "consumer", "create", "stopped", "--prefix=key")
 	south.expectSuccess("cluster", "promote")
+	// The standby's clock has jumped before the consumer's cursor, so only a further jump lies within the lag.
+	floor := committime.ComputeFloor(uint64(time.Now().Add(time.Hour).UnixMilli()))
+	_, err := connectSession(t, south).CallAnyServer(newStepContext(t), &wire.AdminRequest{RaiseCommitClock: floor})
+	requireNoError(t, err)
 	south.expectSuccess("put", "key", "second")
 	consumers, err := connectClient(t, south).ListConsumers(newStepContext(t))
 	requireNoError(t, err)
