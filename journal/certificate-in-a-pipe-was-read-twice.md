@@ -6,6 +6,6 @@
 
 **Cause.** The file has the certificate and its key, and `tls.LoadX509KeyPair` opened it once for each.
 
-**Fix.** It is read once. 19 commands then worked with both files in named pipes, and in a shell's process substitutions. A pipe is still opened again once its certificate has expired.
+**Fix.** It is read once. 19 commands then read both files from named pipes, and from a shell's process substitutions. A pipe is still opened again once its certificate has expired.
 
 **Test.** `TestCertificateMayComeFromAPipe`.
