@@ -8,6 +8,7 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/base/funcabi"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/queuedelay"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -25,10 +26,12 @@ type functionCall struct {
 	stats                 Stats
 	isBackground          bool
 	hasForgottenLocations bool
+	// queueDeadline is the end of the maximum queue delay, if that is longer than a server accepts. Otherwise it is 0.
+	queueDeadline time.Duration
 }
 
 // Call runs the deployed function name at the leader of the shard of key, and returns its result. The error
-// means what that of Run does. Of options, it uses the idempotency key, Annotation and Stats.
+// means what that of Run does. Of options, it uses the idempotency key, MaxQueueDelay, Annotation and Stats.
 func (e *Engine) Call(ctx context.Context, options Options, name, key string, argument []byte) ([]byte, error) {
 	c := functionCall{requester: requester{engine: e, ctx: ctx, trace: e.startTrace(&options, phaseCommit)}, isBackground: options.IsBackground}
 	defer func() { c.trace.writeStats(options.Stats, c.stats) }()
@@ -99,6 +102,11 @@ func (c *functionCall) prepareCall(request *wire.CallRequest) error {
 	request.Priority = cmp.Or(request.Priority, runtime.GetClusterTime())
 	request.SetAttemptID(runtime.GetClusterTime()+uint64(c.retries.timestampOffset.Microseconds()), runtime.DrawRandom())
 	request.TimeoutMs = c.getTimeoutMs()
+	if timeout := time.Duration(request.TimeoutMs) * time.Millisecond; isFirst && (timeout != 0 || request.MaxQueueDelayMs != 0) {
+		if delay := queuedelay.Choose(time.Duration(request.MaxQueueDelayMs)*time.Millisecond, timeout); delay > wire.MaxCallTime/2 {
+			c.queueDeadline = runtime.GetMonotonicTime() + delay
+		}
+	}
 	request.IgnoresLocation = c.retries.redirectCount >= maxCallRedirects ||
 		time.Duration(c.engine.fastestCall.Load()) >= highLatencyRoundTrip
 	if failure := wire.CheckCall(request, sessionServer.ShardCount); failure != nil {
@@ -128,6 +136,12 @@ func (c *functionCall) handleCallFailure(request *wire.CallRequest, failure *wir
 		request.Shard = failure.Redirects[0].Shard
 	case failure.UnavailableShard != nil && *failure.UnavailableShard == request.Shard && request.Shard != directory && !c.hasForgottenLocations:
 		request.Shard, c.hasForgottenLocations = directory, true // the key may have left the unavailable shard
+	case failure.IsSaturated && c.engine.runtime.GetMonotonicTime() < c.queueDeadline: // it waits here for the rest
+		defer c.trace.setPhase(c.trace.enterPhase(phaseQueue))
+		if request.MaxQueueDelayMs != 0 {
+			request.MaxQueueDelayMs = convertQueueDelay(max(c.queueDeadline-c.engine.runtime.GetMonotonicTime()-fullQueueBackoff.limit, time.Millisecond))
+		}
+		return c.engine.backOff(c.ctx, fullQueueBackoff, 0)
 	case failure.Code == wire.Code_CODE_STALE, failure.Code == wire.Code_CODE_LOCKED:
 		defer c.trace.setPhase(c.trace.enterPhase(phaseRetry))
 		return c.backOffAfterLock()

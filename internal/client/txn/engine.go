@@ -146,7 +146,10 @@ func (e *Engine) Run(ctx context.Context, options Options, function func(*Tx) er
 			return nil
 		case errGranted:
 		case errReadDeferred:
-			return t.detachDeferredRead()
+			if !t.sequence.isRestarting {
+				return t.detachDeferredRead()
+			}
+			t.prepareRestart()
 		case errConflict:
 			if err := t.prepareRerun(); err != nil {
 				return err

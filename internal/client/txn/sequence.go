@@ -21,6 +21,12 @@ const (
 	maxSequencedBytes = 64 << 10
 )
 
+// EndRunAtRead applies to the first maxRestarts reads of up to maxRestartKeys. A longer chain would take quadratic time.
+const (
+	maxRestarts    = 4
+	maxRestartKeys = 8
+)
+
 // MaxSequencedRunTime is how long a run may keep the next one of its Sequence waiting.
 const MaxSequencedRunTime = 5 * time.Millisecond
 
@@ -63,6 +69,10 @@ type sequenceState struct {
 	usesVersions    bool
 	isDetached      bool  // the transaction outlasts Engine.Run
 	deferredIndexes []int // of the entries that a deferred read lacks
+	// endsAtRead is set by EndRunAtRead. isRestarting is set if that, and not the Sequence, has deferred a read.
+	endsAtRead, isRestarting bool
+	restartCount             int
+	excludedTime             time.Duration // see ExcludeFromRunTime
 }
 
 // getSequence returns nil after the first run, because the memory of a deposed leader would fail every rerun too.
@@ -85,6 +95,10 @@ func LeaveSequence(t *Tx) {
 	t.sequence.isExcluded = true
 	YieldSequence(t)
 }
+
+// EndRunAtRead asks that the current run of t end at a read that needs a request, and start again after that. So the function
+// holds no resource while it waits. It has no effect on a run that is slow, or that has no Sequence.
+func EndRunAtRead(t *Tx) { t.sequence.endsAtRead = true }
 
 // RecordVersionUse reports that the function may depend on the version or the clock of an object. If it has read
 // a provisional version, it is rerun.
@@ -112,11 +126,36 @@ func (t *Tx) findSequencedBody(key string, hash uint64, local body, origin sourc
 
 // deferRead reports whether the read of the entries with the given indexes has to wait for the end of the run.
 func (t *Tx) deferRead(indexes []int) bool {
-	if t.getSequence() == nil || t.sequence.deferredIndexes != nil || !t.options.Sequence.DefersReads() {
+	s := &t.sequence
+	if t.getSequence() == nil || s.deferredIndexes != nil {
 		return false
 	}
-	t.sequence.deferredIndexes = slices.Clone(indexes)
+	if !t.options.Sequence.DefersReads() {
+		if s.isRestarting = s.endsAtRead && !s.isExcluded && s.restartCount < maxRestarts && len(indexes) <= maxRestartKeys; !s.isRestarting {
+			return false
+		}
+	}
+	s.deferredIndexes = slices.Clone(indexes)
 	return true
+}
+
+// prepareRestart makes the read that EndRunAtRead has deferred. The next run has all committed copies of this one, and counts
+// as the first. Only that run may report a failure (C2), or keep large objects, which its ReadMeter must count.
+func (t *Tx) prepareRestart() {
+	s := &t.sequence
+	err := t.fetchBodies(s.deferredIndexes)
+	items, byteCount := t.exportItems(), 0
+	for _, item := range items {
+		byteCount += len(item.Content)
+	}
+	if s.restartCount++; err != nil || byteCount > maxSequencedBytes {
+		s.restartCount = maxRestarts
+	} else {
+		t.refreshed = t.prefetched
+		t.refreshed.addAll(items)
+	}
+	s.deferredIndexes, s.endsAtRead, s.isRestarting = nil, false, false
+	t.stats.Attempts--
 }
 
 // detachDeferredRead returns ErrSequenced. The goroutine can then start the next run, while its caches are warm.

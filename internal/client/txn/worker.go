@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -46,7 +47,19 @@ func (t *Tx) checkScanRight(start, end string) error {
 func HoldsLock(t *Tx) bool { return t.lock != nil }
 
 // ExcludeFromRunTime discounts a wait that a run under an advisory lock would not have. A slow run joins no batch.
-func ExcludeFromRunTime(t *Tx, wait time.Duration) { t.callTime += wait }
+func ExcludeFromRunTime(t *Tx, wait time.Duration) {
+	t.callTime += wait
+	t.sequence.excludedTime += wait
+}
+
+// GetExcludedTime returns the sum of those waits, over all runs of t.
+func GetExcludedTime(t *Tx) time.Duration { return t.sequence.excludedTime }
+
+// GetMaxRunDelay returns how long the run of t may wait for the means to run. By default, that leaves it a third of its time.
+func GetMaxRunDelay(t *Tx) time.Duration {
+	remaining, _ := t.engine.runtime.GetRemainingTime(t.ctx)
+	return chooseMaxQueueDelay(t.ctx, t.engine.runtime, cmp.Or(t.options.MaxQueueDelay, remaining/3*2))
+}
 
 // ReleaseAdmission lets another transaction start in place of t, until ResumeAdmission. Any goroutine may call them.
 func ReleaseAdmission(t *Tx) { t.releaseSlot() }

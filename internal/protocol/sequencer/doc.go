@@ -31,8 +31,9 @@
 // it is one more writer.
 //
 // Calls pass the worker's admission, as any client's transactions do. One that joins a queue of eight or more holds no
-// slot. A queue refuses a call once that has waited for its maximum queue delay, a third of its timeout. It refuses an
-// arrival at once if its oldest call has waited for longer than that, or if 2,000 calls wait.
+// slot. A queue refuses a call once that has waited for its maximum queue delay, or has a third of its timeout left. It
+// refuses an arrival at once if its oldest call has waited for longer than that delay, or if 2,000 calls wait. The default
+// delay is a third of the timeout, and applies only to a call that arrives behind a full batch.
 //
 // Safety does not depend on where a call runs. A server that finds the key on another shard redirects the client, which
 // asks the server to ignore that after three redirects.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/funcabi"
+	"github.com/dalmoor-freight/qgraph/internal/base/queuedelay"
 	"github.com/dalmoor-freight/qgraph/internal/base/rwset"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
@@ -49,6 +50,9 @@ func (s *Sequencer) Add(t *Transaction, now time.Duration) {
 	s.lastNumber++
 	t.number = s.lastNumber
 	q := s.queuesByKey[t.Key]
+	if t.HasDefaultDelay && (q == nil || len(q.waiting) < maxBatchMembers) {
+		t.MaxQueueDelay = queuedelay.Unlimited
+	}
 	switch {
 	case q == nil || !q.isContended:
 		s.startRun(t)

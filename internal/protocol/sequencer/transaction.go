@@ -55,6 +55,9 @@ type Transaction struct {
 	Priority uint64
 	// MaxQueueDelay bounds the time from its first wait for the turn to the start of any run.
 	MaxQueueDelay time.Duration
+	// HasDefaultDelay makes MaxQueueDelay apply only if it arrives behind a full batch. Otherwise it waits until LatestStart,
+	// so a stall or a few slow reruns refuse nothing that can still commit.
+	HasDefaultDelay bool
 	// LatestStart is the time after which no run starts.
 	LatestStart time.Duration
 	// Owner is for the Environment.

@@ -160,6 +160,5 @@ func (w *Worker) refuseCall(c *call, err error) {
 }
 
 func newQueueDelayError(c *call) error {
-	return fmt.Errorf("%w: too many calls wait for the objects of key %.100q to start this one within %v",
-		txn.ErrOverloaded, c.request.Key, c.request.GetMaxQueueDelay())
+	return fmt.Errorf("%w: too many calls wait for the objects of key %.100q to start this one in time", txn.ErrOverloaded, c.request.Key)
 }

@@ -60,7 +60,8 @@ func (q *queue) addCall(c *call) {
 	timeout := c.request.GetTimeout()
 	c.sequenced = sequencer.Transaction{
 		Owner: c, Key: c.request.Key, Priority: cmp.Or(c.request.Priority, c.request.AttemptTime),
-		MaxQueueDelay: c.request.GetMaxQueueDelay(), LatestStart: c.deadline - timeout/commitTimeDivisor,
+		MaxQueueDelay: c.request.GetMaxQueueDelay(), HasDefaultDelay: c.request.MaxQueueDelayMs == 0,
+		LatestStart: c.deadline - timeout/commitTimeDivisor,
 	}
 	now := q.lock()
 	defer q.unlock()

@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -33,6 +34,8 @@ type Engine struct {
 	running, growth *semaphore.Weighted
 	// creation keeps a burst of calls from starving the event loop, because a new instance takes milliseconds of CPU.
 	creation *semaphore.Weighted
+	// runningBytes is what running holds.
+	runningBytes atomic.Int64
 
 	mutex         sync.Mutex
 	idleInstances []*instance // the least recently used first
@@ -69,6 +72,7 @@ func (e *Engine) acquireInstance(ctx context.Context, module *Module) (*instance
 		}
 		defer e.creation.Release(1)
 	}
+	e.runningBytes.Add(module.instanceBytes)
 	if idle := e.takeIdleOrReserve(module); idle != nil {
 		return idle, nil
 	}
@@ -79,6 +83,10 @@ func (e *Engine) acquireInstance(ctx context.Context, module *Module) (*instance
 	}
 	return created, nil
 }
+
+// isScarce reports whether the instances in use are half of what one function may have. A further run should then not keep its
+// instance while it waits for a read, because the runs that need no other server would wait too.
+func (e *Engine) isScarce() bool { return e.runningBytes.Load() > e.poolBytes/3 }
 
 // takeIdleOrReserve returns an idle instance of module, or else counts a new one and closes idle ones to make room.
 func (e *Engine) takeIdleOrReserve(module *Module) *instance {
@@ -112,6 +120,7 @@ func (e *Engine) releaseInstance(module *Module, reusable *instance) {
 		e.instanceBytes -= module.instanceBytes
 	}
 	e.mutex.Unlock()
+	e.runningBytes.Add(-module.instanceBytes)
 	e.running.Release(module.instanceBytes)
 }
 

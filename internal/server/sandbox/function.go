@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/dalmoor-freight/qgraph/internal/base/funcabi"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
@@ -18,10 +16,10 @@ type Function struct {
 	module *Module
 	name   string
 	// runSlots leaves a quarter of the instances to other functions. heavySlots leaves them cores and memory.
-	runSlots   *semaphore.Weighted
-	heavySlots []*semaphore.Weighted // indexed by heavyTimeLevel and heavyMemoryLevel
+	runSlots   *slotQueue
+	heavySlots []*slotQueue // indexed by heavyTimeLevel and heavyMemoryLevel
 	// reservedSlots are for the runs that hold an advisory lock, for which other calls wait.
-	reservedSlots *semaphore.Weighted
+	reservedSlots *slotQueue
 	slowRunCount  atomic.Int32 // in progress
 }
 
@@ -31,11 +29,11 @@ func newFunction(module *Module, name string) *Function {
 	reservedCount := max(runCount/8, 1)
 	return &Function{
 		module: module, name: name,
-		runSlots:      semaphore.NewWeighted(max(runCount-reservedCount, 1)),
-		reservedSlots: semaphore.NewWeighted(reservedCount),
-		heavySlots: []*semaphore.Weighted{
-			heavyTimeLevel:   semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/4, 1))),
-			heavyMemoryLevel: semaphore.NewWeighted(engine.poolBytes / engine.maxRunBytes / 2),
+		runSlots:      newSlotQueue(max(runCount-reservedCount, 1)),
+		reservedSlots: newSlotQueue(reservedCount),
+		heavySlots: []*slotQueue{
+			heavyTimeLevel:   newSlotQueue(int64(max(runtime.GOMAXPROCS(0)/4, 1))),
+			heavyMemoryLevel: newSlotQueue(engine.poolBytes / engine.maxRunBytes / 2),
 		},
 	}
 }
@@ -50,7 +48,7 @@ func (f *Function) Run(ctx context.Context, tx *txn.Tx, caller string, argument 
 		return nil, fmt.Errorf("%w: the argument has %d bytes; the limit is %d",
 			txn.ErrTooLarge, len(argument), funcabi.MaxArgumentBytes)
 	}
-	queuedAt, slots := time.Since(processStart), f.runSlots
+	slots := f.runSlots
 	if !slots.TryAcquire(1) {
 		if txn.HoldsLock(tx) {
 			slots = f.reservedSlots
@@ -61,11 +59,15 @@ func (f *Function) Run(ctx context.Context, tx *txn.Tx, caller string, argument 
 		}
 	}
 	defer slots.Release(1)
+	queuedAt := time.Since(processStart)
 	running, err := f.module.engine.acquireInstance(ctx, f.module)
 	if err != nil {
 		return nil, err
 	}
 	txn.ExcludeFromRunTime(tx, time.Since(processStart)-queuedAt)
+	if f.module.engine.isScarce() {
+		txn.EndRunAtRead(tx)
+	}
 	running.run = run{
 		meter: meter{
 			ctx: ctx, tx: tx, timeLimit: runTimeLimit, byteLimit: int(f.module.engine.maxRunBytes / 4),
@@ -84,7 +86,7 @@ func (f *Function) Run(ctx context.Context, tx *txn.Tx, caller string, argument 
 }
 
 // waitForSlot acquires one of slots. Behind slow runs, tx gives up its admission, which other functions' calls need.
-func (f *Function) waitForSlot(ctx context.Context, tx *txn.Tx, slots *semaphore.Weighted) error {
+func (f *Function) waitForSlot(ctx context.Context, tx *txn.Tx, slots *slotQueue) error {
 	releaseIfSlow := func() {
 		if f.slowRunCount.Load() > 0 {
 			txn.ReleaseAdmission(tx)
@@ -92,5 +94,5 @@ func (f *Function) waitForSlot(ctx context.Context, tx *txn.Tx, slots *semaphore
 	}
 	releaseIfSlow()
 	defer time.AfterFunc(heavyTime, releaseIfSlow).Stop() // the runs ahead may only just have started
-	return slots.Acquire(ctx, 1)
+	return slots.acquireSlot(ctx, tx)
 }

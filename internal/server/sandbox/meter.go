@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/dalmoor-freight/qgraph/internal/base/funcabi"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
@@ -42,7 +40,7 @@ type meter struct {
 	// byteLimit bounds the host's memory for reads: responseBytes of the run, and copyBytes of one request.
 	byteLimit, responseBytes, copyBytes int
 	// heavySlots is Function.heavySlots, or nil during initialization.
-	heavySlots     []*semaphore.Weighted
+	heavySlots     []*slotQueue
 	heavySlotCount int
 	slowRunCount   *atomic.Int32 // of the Function, or nil during initialization
 
@@ -124,7 +122,7 @@ func (m *meter) ChargeCopy(byteCount int) error {
 func (m *meter) acquireHeavySlots(level int) error {
 	for ; m.heavySlotCount <= level && m.heavySlots != nil; m.heavySlotCount++ {
 		m.markSlow()
-		if err := m.heavySlots[m.heavySlotCount].Acquire(m.ctx, 1); err != nil {
+		if err := m.heavySlots[m.heavySlotCount].acquireSlot(m.ctx, m.tx); err != nil {
 			return err
 		}
 	}

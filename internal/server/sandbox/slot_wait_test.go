@@ -12,8 +12,9 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/protocol/scheduler"
 	"github.com/dalmoor-freight/qgraph/internal/server/callworker"
 	"github.com/dalmoor-freight/qgraph/internal/testing/bubble"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
+
+const slowReadTime = 300 * time.Millisecond
 
 // emptyServer leads one shard without objects, and accepts every request. It uses the clock of package synctest.
 type emptyServer struct {
@@ -26,8 +27,14 @@ func (s *emptyServer) GetSessionServer(context.Context) (*txn.SessionServer, err
 	return &s.sessionServer, nil
 }
 
-func (*emptyServer) Call(context.Context, *wire.Request, txn.CallOptions) (*wire.Response, bool, error) {
-	return new(wire.Response), true, nil
+// Call takes slowReadTime for a read, and finds an empty object.
+func (*emptyServer) Call(_ context.Context, request *wire.Request, _ txn.CallOptions) (*wire.Response, bool, error) {
+	response := new(wire.Response)
+	for _, key := range request.GetRead().GetKeys() {
+		time.Sleep(slowReadTime)
+		response.Items = append(response.Items, &wire.Item{Key: key, Version: 1})
+	}
+	return response, true, nil
 }
 
 func (*emptyServer) WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
@@ -65,6 +72,19 @@ type unreleasedFunction struct{ *Function }
 
 func (unreleasedFunction) Release() {}
 
+func startWorker(t *testing.T, function *Function) (*emptyServer, *callworker.Worker) {
+	server := &emptyServer{sessionServer: txn.SessionServer{ShardCount: 1, Cache: txn.NewCache(1 << 20)}, startedAt: time.Now()}
+	worker := callworker.New(callworker.Config{
+		Runtime: server, Replicas: server, ShardCount: 1,
+		AcquireFunction: func(context.Context, *wire.CallRequest) (callworker.Function, error) {
+			return unreleasedFunction{function}, nil
+		},
+		StartTask: func(task func(context.Context)) { go task(t.Context()) },
+		Submit:    func(_ *wire.Request, done func(*wire.Response)) { go done(new(wire.Response)) },
+	})
+	return server, worker
+}
+
 // callBehindOtherRuns passes request to a callworker.Worker, whose function has no free run slot for busyTime.
 func callBehindOtherRuns(t *testing.T, request *wire.CallRequest, busyTime time.Duration) (failure *wire.Failure, latency time.Duration) {
 	module, err := loadSampleModule()
@@ -75,15 +95,7 @@ func callBehindOtherRuns(t *testing.T, request *wire.CallRequest, busyTime time.
 			slotCount++
 		}
 		defer time.AfterFunc(busyTime, func() { function.runSlots.Release(slotCount) }).Stop()
-		server := &emptyServer{sessionServer: txn.SessionServer{ShardCount: 1, Cache: txn.NewCache(1 << 20)}, startedAt: time.Now()}
-		worker := callworker.New(callworker.Config{
-			Runtime: server, Replicas: server, ShardCount: 1,
-			AcquireFunction: func(context.Context, *wire.CallRequest) (callworker.Function, error) {
-				return unreleasedFunction{function}, nil
-			},
-			StartTask: func(task func(context.Context)) { go task(t.Context()) },
-			Submit:    func(_ *wire.Request, done func(*wire.Response)) { go done(new(wire.Response)) },
-		})
+		server, worker := startWorker(t, function)
 		responses := make(chan *wire.Response, 1)
 		worker.StartCall(request, func(response *wire.Response) { responses <- response })
 		failure, latency = (<-responses).Failure, server.GetMonotonicTime()
@@ -96,11 +108,9 @@ func TestCallThatWaitsForARunSlotIsRefusedWithinItsQueueDelay(t *testing.T) {
 	if failure, _ := callBehindOtherRuns(t, request, 20*time.Millisecond); failure != nil {
 		t.Fatalf("a call with a short wait got %v, expected its result", failure)
 	}
-	var violation error
 	if failure, latency := callBehindOtherRuns(t, request, time.Minute); failure.GetCode() != wire.Code_CODE_OVERLOADED || latency > time.Second {
-		violation = fmt.Errorf("the call got %v after %v, expected CODE_OVERLOADED after %v", failure, latency, request.GetMaxQueueDelay())
+		t.Errorf("the call got %v after %v, expected CODE_OVERLOADED after %v", failure, latency, request.GetMaxQueueDelay())
 	}
-	knownbug.ExpectFailure(t, violation)
 }
 
 func TestCallThatOnlyWaitsForARunSlotIsNotTooLarge(t *testing.T) {
@@ -108,9 +118,30 @@ func TestCallThatOnlyWaitsForARunSlotIsNotTooLarge(t *testing.T) {
 	if failure, _ := callBehindOtherRuns(t, request, time.Second); failure != nil {
 		t.Fatalf("a call with a short wait got %v, expected its result", failure)
 	}
-	var violation error
 	if failure, latency := callBehindOtherRuns(t, request, 2*wire.MaxCallTime); failure.GetCode() == wire.Code_CODE_TOO_LARGE {
-		violation = fmt.Errorf("the call got %v after %v, expected its result or an error that permits a retry", failure, latency)
+		t.Errorf("the call got %v after %v, expected its result or an error that permits a retry", failure, latency)
 	}
-	knownbug.ExpectFailure(t, violation)
+}
+
+func TestCallsThatWaitForReadsLeaveInstancesToOthers(t *testing.T) {
+	module, err := loadSampleModule()
+	requireNoError(t, err)
+	bubble.Run(t, func(t *testing.T) {
+		const callCount = 50 // several times the instances
+		server, worker := startWorker(t, newFunction(module, "append-references"))
+		responses := make(chan *wire.Response, callCount)
+		for index := range callCount {
+			request := &wire.CallRequest{Name: "read", Key: fmt.Sprint("{tag}", index), Argument: fmt.Append(nil, "{other}", index), TimeoutMs: 10_000}
+			worker.StartCall(request, func(response *wire.Response) { responses <- response })
+			time.Sleep(time.Millisecond)
+		}
+		for range callCount {
+			if response := <-responses; response.Call == nil || response.Call.Error != nil {
+				t.Fatalf("a call got %v, expected its result", response)
+			}
+		}
+		if elapsed := server.GetMonotonicTime(); elapsed >= 2*slowReadTime {
+			t.Errorf("%d calls with one read of %v each took %v, expected all reads to overlap", callCount, slowReadTime, elapsed)
+		}
+	})
 }

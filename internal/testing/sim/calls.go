@@ -23,6 +23,9 @@ type sentCall struct {
 func (c *sentCall) Run(ctx context.Context, tx *txn.Tx, _ string, _ []byte) ([]byte, error) {
 	t := ctx.(*task)
 	t.runningCall = c
+	if t.client.simulation.config.restartsCalls && c.id.Nonce%4 == 0 {
+		txn.EndRunAtRead(tx)
+	}
 	return c.function(tx, &caller{client: t.client, task: t}, c.id)
 }
 

@@ -74,7 +74,7 @@ func drawConfig(r random) config {
 	for len(c.faults) == 0 {
 		c.faults = drawFaultKinds(r, faultKinds, enabledFraction)
 	}
-	c.takesSnapshots = r.drawBool(0.5)
+	c.takesSnapshots, c.restartsCalls = r.drawBool(0.5), true
 	return c
 }
 

@@ -18,6 +18,8 @@ type generatorConfig struct {
 	extraWorkerCount int
 	// sendsDeadlines lets clients tell the queues of hot objects their timeouts.
 	sendsDeadlines bool
+	// restartsCalls makes a quarter of the calls end their runs at reads, as when the sandbox has few free instances.
+	restartsCalls bool
 	checksMemory   bool
 	// usesPrincipalPrefix gives clients the idempotency prefix that a server would.
 	usesPrincipalPrefix bool

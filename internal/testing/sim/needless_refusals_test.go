@@ -17,7 +17,7 @@ import (
 func TestBurstOfCallsThatFitsItsTimeoutIsNotRefused(t *testing.T) {
 	t.Parallel()
 	const timeout, runTime = 100 * time.Second, 20 * time.Millisecond
-	knownbug.ExpectFailure(t, checkAfterControl(t, func(isLong bool) (violation error) {
+	if err := checkAfterControl(t, func(isLong bool) (violation error) {
 		c := startDepotClusterWith(t, hotRoundTrip, 5, 1)
 		c.sentCalls = map[uint64]*sentCall{}
 		start, callCount, finishedCount := c.now, 50, 0
@@ -40,7 +40,9 @@ func TestBurstOfCallsThatFitsItsTimeoutIsNotRefused(t *testing.T) {
 			c.advance(pollInterval)
 		}
 		return violation
-	}))
+	}); err != nil {
+		t.Error(err)
+	}
 }
 
 // The writes wait for shard 1 in the session server of both streams. Those of the control are as many, but small.

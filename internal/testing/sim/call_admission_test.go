@@ -1,0 +1,90 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/testing/mixedload"
+)
+
+// startCallStream makes rate calls a second for duration. Each increments the keys from drawKeys, and is routed by the first.
+func (c *depotCluster) startCallStream(name string, rate float64, duration time.Duration, drawKeys func() []string) *stream {
+	result := &stream{name: name}
+	if c.sentCalls == nil {
+		c.sentCalls = map[uint64]*sentCall{}
+	}
+	for at := c.now; at < c.now+duration; at += time.Duration(c.random.ExpFloat64() / rate * float64(time.Second)) {
+		c.runAt(at, func() {
+			c.startTask(func(running *task) {
+				keys := drawKeys()
+				_, err := (&caller{drawElement(c.random, c.loadClients...), running, hotTimeout}).Call(txn.Options{}, keys[0],
+					func(tx *txn.Tx, _ mixedload.Client, _ wire.AttemptID) ([]byte, error) {
+						return incrementKeys(tx, keys...)
+					})
+				if err == nil {
+					result.latencies = append(result.latencies, c.now-at)
+				} else {
+					result.errorLatencies, result.lastError = append(result.errorLatencies, c.now-at), err
+				}
+			})
+		})
+	}
+	return result
+}
+
+// drawNewKeys returns a source of new keys, one on each of shards.
+func (c *depotCluster) drawNewKeys(shards ...uint32) func() []string {
+	return func() (keys []string) {
+		for _, shard := range shards {
+			keys = append(keys, c.findKeyWithPrefix(fmt.Sprint(c.random.Uint64()), shard))
+		}
+		return keys
+	}
+}
+
+// startCallCluster returns five servers with a round trip of 20 ms, and the leader of shard 0.
+func startCallCluster(t *testing.T) (*depotCluster, *server) {
+	c := startPlacedCluster(t, 5, 5, 20*time.Millisecond)
+	c.addLoadClients(10)
+	return c, c.servers[c.layout.Shards[0].Servers[0]-1]
+}
+
+// The calls need about 100 slots. Fewer would not shorten the server's iterations.
+func TestServerWithLongIterationsRefusesNoCallThatItCanFinish(t *testing.T) {
+	t.Parallel()
+	const duration = 3 * time.Second
+	c, leader := startCallCluster(t)
+	c.stallPeriodically(leader, duration+hotTimeout)
+	calls := c.startCallStream("calls", 1200, duration, c.drawNewKeys(0))
+	c.advance(duration + hotTimeout)
+	if err := checkLatencies(calls, 300*time.Millisecond); err != nil {
+		t.Error(err)
+	}
+}
+
+// All servers stop, so no shard changes its leader. The calls that have arrived by then have time left.
+func TestStallRefusesNoCall(t *testing.T) {
+	t.Parallel()
+	const duration, stallTime = 3 * time.Second, 1100 * time.Millisecond
+	for name, drawKeys := range map[string]func(*depotCluster) func() []string{
+		"new objects": func(c *depotCluster) func() []string { return c.drawNewKeys(0) },
+		"one object":  func(*depotCluster) func() []string { return func() []string { return []string{"{depot}"} } },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, _ := startCallCluster(t)
+			calls := c.startCallStream("calls", 1000, duration, drawKeys(c))
+			c.advance(time.Second)
+			for _, v := range c.servers {
+				v.processes[0].busyUntil = c.now + stallTime
+			}
+			c.advance(duration + hotTimeout)
+			if err := checkLatencies(calls, 2*stallTime); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
