@@ -10,9 +10,9 @@ import (
 const (
 	// Calls congest the event loop if an iteration exceeds targetQueueingDelay, and starts maxCallCostPerIteration for them.
 	// Below that cost, other work or a lack of CPU time has made it long, and fewer calls would not shorten it.
-	maxCallCostPerIteration = 4 * time.Millisecond
-	// callCongestionWindow is the time constant of the mean.
-	callCongestionWindow = 32 * time.Millisecond
+	maxCallCostPerIteration = 3 * time.Millisecond
+	// The means cover about callSmoothingCount iterations. A stall is one long iteration among short ones, so it counts little.
+	callSmoothingCount = 4
 )
 
 // CallLoad is what the admission of a server's function calls knows about that server.
@@ -24,7 +24,8 @@ type CallLoad struct {
 
 // callMeter measures the CallLoad in each iteration, so that an overload is known before its first commits end.
 type callMeter struct {
-	cost time.Duration // since the last iteration
+	cost                    time.Duration // since the last iteration
+	meanCost, meanIteration time.Duration
 	// Any goroutine may read these.
 	congestionBits atomic.Uint64
 	syncLatency    atomic.Int64
@@ -43,9 +44,8 @@ func (s *Scheduler) GetCallLoad() CallLoad {
 
 // recordIteration takes the time since the previous flush.
 func (m *callMeter) recordIteration(elapsed time.Duration) {
-	const maxCongestion = 4
-	congestion := min(divide(elapsed, targetQueueingDelay), divide(m.cost, maxCallCostPerIteration), maxCongestion)
-	mean := math.Float64frombits(m.congestionBits.Load())
-	m.congestionBits.Store(math.Float64bits(mean + (congestion-mean)*divide(elapsed, elapsed+callCongestionWindow)))
+	m.meanIteration += (min(elapsed, maxIteration) - m.meanIteration) / callSmoothingCount
+	m.meanCost += (m.cost - m.meanCost) / callSmoothingCount
 	m.cost = 0
+	m.congestionBits.Store(math.Float64bits(min(divide(m.meanIteration, targetQueueingDelay), divide(m.meanCost, maxCallCostPerIteration))))
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/testing/bench/generator"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 	"github.com/dalmoor-freight/qgraph/internal/testing/mixedload"
 )
 
@@ -72,11 +71,11 @@ func checkOverloadedCalls(t *testing.T, maxQueueDelay time.Duration) error {
 	return nil
 }
 
-// Small calls at this rate slightly exceed the capacity. Large ones are 7.5 times that, and their first refusals are late.
+// Small calls at this rate slightly exceed the capacity. Large ones are 7.5 times that.
 func TestTenThousandCallsPerSecondCommitOrAreRefusedEarly(t *testing.T) {
 	t.Parallel()
 	const seconds, load, maxRefusalMs = 3, 10_000.0 / saturableCapacity, 100
-	checkCalls := func(t *testing.T, valueBytes int, minGoodput float64) error {
+	checkCalls := func(t *testing.T, valueBytes int, minGoodput float64) {
 		t.Parallel()
 		var pendingCount *int
 		calls := runSaturable(t, seconds, func(c *saturableCluster) {
@@ -87,16 +86,11 @@ func TestTenThousandCallsPerSecondCommitOrAreRefusedEarly(t *testing.T) {
 			t.Errorf("expected at least %v commits a second", minGoodput)
 		}
 		if *pendingCount > 0 || calls.ErrorP99 > maxRefusalMs {
-			return fmt.Errorf("got %d unknown outcomes and refusals within %v ms, expected 0 and at most %d", *pendingCount, calls.ErrorP99, maxRefusalMs)
+			t.Errorf("got %d unknown outcomes and refusals within %v ms, expected 0 and at most %d", *pendingCount, calls.ErrorP99, maxRefusalMs)
 		}
-		return nil
 	}
-	t.Run("small", func(t *testing.T) {
-		if err := checkCalls(t, 0, 6000); err != nil {
-			t.Error(err)
-		}
-	})
-	t.Run("large", func(t *testing.T) { knownbug.ExpectFailure(t, checkCalls(t, 16<<10, 1000)) })
+	t.Run("small", func(t *testing.T) { checkCalls(t, 0, 6000) })
+	t.Run("large", func(t *testing.T) { checkCalls(t, 16<<10, 1000) })
 }
 
 // No limit slows a client that runs one transaction, so the calls' workers would otherwise bear the whole reduction.
