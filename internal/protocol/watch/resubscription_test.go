@@ -46,7 +46,12 @@ func TestResubscriptionIsPacedAndShowsNothingBeforeItsLastBatch(t *testing.T) {
 		h.versions[keys[0]]++
 		h.changeLeader(keys[0])
 		h.frames = nil
-		for previousCount := len(keys); previousCount > 0; previousCount = shard.targets.unvisitedCount {
+		h.tick()
+		h.spentTargetCount += 20 * targetsPerTick // as if other shards came first
+		if shard.targets.unvisitedCount < len(keys)-maxKeysPerTick {
+			t.Fatalf("one tick has left %d of %d keys, expected it to take at most %d", shard.targets.unvisitedCount, len(keys), maxKeysPerTick)
+		}
+		for previousCount := shard.targets.unvisitedCount; previousCount > 0; previousCount = shard.targets.unvisitedCount {
 			if h.tick(); previousCount-shard.targets.unvisitedCount > maxKeysPerTick {
 				t.Fatalf("one tick has subscribed to %d keys, expected at most %d", previousCount-shard.targets.unvisitedCount, maxKeysPerTick)
 			}

@@ -77,8 +77,11 @@ func TestNewLeaderAnswersForTheKeysThatMayHaveChanged(t *testing.T) {
 			}
 			s.writeBoardValues([]*server{leader}, map[string]string{keys[0]: "edited"}, expected)
 			s.runFor(500 * time.Millisecond) // until every follower has applied it
-			answeredKeys := map[string]bool{}
+			answeredKeys, resumedCount := map[string]bool{}, 0
 			s.observeBatches(func(batch *wire.PeerBatch) {
+				for _, subscription := range batch.WatchSubscriptions {
+					resumedCount += len(subscription.ResumedKeys)
+				}
 				for _, push := range batch.WatchPushes {
 					for _, answer := range push.Changes {
 						answeredKeys[strings.Clone(answer.Item.Key)] = true
@@ -93,8 +96,8 @@ func TestNewLeaderAnswersForTheKeysThatMayHaveChanged(t *testing.T) {
 				}
 			}
 			s.killServer(leader, false, time.Hour)
-			if s.waitForBoards(boards, expected); len(answeredKeys) != c.answerCount {
-				t.Errorf("new leaders have answered for %d of %d keys, expected %d", len(answeredKeys), c.keyCount, c.answerCount)
+			if s.waitForBoards(boards, expected); len(answeredKeys) != c.answerCount || resumedCount < c.keyCount {
+				t.Errorf("new leaders have answered for %d of %d resumed keys, expected %d of %d", len(answeredKeys), resumedCount, c.answerCount, c.keyCount)
 			}
 		})
 	}
