@@ -13,6 +13,7 @@ func (n *Node) EmitOutput() {
 	n.readMetadata()
 	n.process.Scheduler.Run(n.process.Now, n.process.GetClusterTime())
 	n.handleQueuedInputs()
+	n.shards.Watches.Flush()
 	n.appendLog()
 	n.links.Flush(n.sendToServer)
 	n.frontend.Flush(n.sendToClient)

@@ -228,6 +228,9 @@ func (h *Hub) Tick() {
 // Flush serves a share of the due watchers that grows with the time since the last tick. Each frame
 // is a system call, and commits would wait behind those of a whole tick.
 func (h *Hub) Flush() {
+	if len(h.sampledWatchers) > 0 {
+		h.startQueuedWatchers()
+	}
 	if h.servedCount < len(h.due) {
 		elapsed := min(h.Process.Now-h.tickedAt, servingPeriod)
 		h.serveDue(min(len(h.due), firstServedCount+int(time.Duration(len(h.due))*elapsed/servingPeriod)))

@@ -183,6 +183,7 @@ func (h *Hub) moveKey(k *watchedKey, number uint32, state keyState) {
 		s.followKey(h, k, source)
 	}
 	h.subscribe(number, targets)
+	h.attachShard(number)
 }
 
 func (w *watcher) followKey(h *Hub, k *watchedKey, previousShard uint32) {

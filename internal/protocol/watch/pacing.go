@@ -72,6 +72,9 @@ func (h *Hub) subscribeWatcher(w *watcher) {
 			}
 		}
 	}
+	for _, p := range w.parts {
+		h.attachShard(p.shard)
+	}
 	h.spentTargetCount += len(isListed)
 	h.schedule(w)
 }

@@ -72,6 +72,7 @@ type Publisher struct {
 	shards           []*publishedShard // nil without subscriptions
 	subscribedShards []*publishedShard // the others
 	streams          []*stream
+	urgentStreams    []*stream // includes all those with isUrgent
 	// period numbers the pushInterval of cluster time in which times were last closed.
 	period uint64
 	// Those times are pushed once closingCount shards have closed them, or at pushDeadline, which is 0 afterwards.
@@ -133,7 +134,7 @@ func (p *Publisher) applySubscription(s *stream, subscription *wire.WatchSubscri
 	case subscription.PageKey != "":
 		p.addPageQuestion(s, subscription)
 	case !p.leaders.IsServing(subscription.Shard):
-		s.endShard(subscription.Shard)
+		p.endShard(s, subscription.Shard)
 	default:
 		shard = p.subscribeShard(subscription.Shard, s)
 		for _, t := range targets {
@@ -143,7 +144,7 @@ func (p *Publisher) applySubscription(s *stream, subscription *wire.WatchSubscri
 			p.addLocationQuestions(s, subscription, targets)
 		}
 		p.resumeKeys(s, subscription)
-		s.isUrgent = true
+		p.markUrgent(s)
 	}
 	s.sequence = subscription.Sequence // only now, because an early push may lack announcements
 }
@@ -183,7 +184,8 @@ func (p *Publisher) removeStream(s *stream) {
 	for number := range s.shards { // the order has no effect
 		p.unsubscribeShard(number, s)
 	}
-	s.backlog, p.streams = nil, slices.DeleteFunc(p.streams, func(other *stream) bool { return other == s })
+	s.backlog, s.isUrgent = nil, false
+	p.streams = slices.DeleteFunc(p.streams, func(other *stream) bool { return other == s })
 }
 
 // HandleLinkChange ends the stream of server if messages may have been lost.
@@ -201,7 +203,7 @@ func (p *Publisher) HandleStepDown(number uint32) {
 	}
 	if shard := p.shards[number]; shard != nil {
 		for _, s := range slices.Clone(shard.streams) {
-			s.endShard(number)
+			p.endShard(s, number)
 			p.unsubscribeShard(number, s)
 		}
 	}
@@ -261,9 +263,17 @@ func (s *stream) openPush() *wire.WatchPush {
 	return s.push
 }
 
-func (s *stream) endShard(number uint32) {
+func (p *Publisher) endShard(s *stream, number uint32) {
 	push := s.openPush()
-	push.EndedShards, s.isUrgent = append(push.EndedShards, number), true
+	push.EndedShards = append(push.EndedShards, number)
+	p.markUrgent(s)
+}
+
+// markUrgent makes the next Flush push s.
+func (p *Publisher) markUrgent(s *stream) {
+	if !s.isUrgent {
+		s.isUrgent, p.urgentStreams = true, append(p.urgentStreams, s)
+	}
 }
 
 func (p *Publisher) sendPush(server uint32, push *wire.WatchPush) {
@@ -284,20 +294,32 @@ func (s *stream) takePush() *wire.WatchPush {
 	return push
 }
 
-// Tick applies waiting subscriptions, answers questions, and pushes what is due.
+// Tick applies waiting subscriptions, renews the budget for answers, and closes times.
 func (p *Publisher) Tick() {
 	if p.process.Now > p.historyEndsAt {
 		p.history = nil
 	}
 	p.applyBacklogs()
 	p.purgeTargets()
-	if p.tickQuestions(); len(p.streams) == 0 {
-		return
+	if p.tickQuestions(); len(p.streams) > 0 {
+		p.tickResolvedTimes()
 	}
-	p.tickResolvedTimes()
-	for _, s := range p.streams {
+}
+
+// Flush answers questions, and pushes what is due. The executors must have been joined, so that every change that they have
+// decided is published.
+func (p *Publisher) Flush() {
+	p.answerQuestions()
+	if p.pushDeadline != 0 && (p.closingCount == 0 || p.process.Now >= p.pushDeadline) {
+		p.pushDeadline = 0
+		p.addResolvedTimes()
+		p.flushAllStreams()
+	}
+	for _, s := range p.urgentStreams {
 		if s.isUrgent {
 			p.flushStream(s)
 		}
 	}
+	clear(p.urgentStreams)
+	p.urgentStreams = p.urgentStreams[:0]
 }

@@ -115,7 +115,6 @@ func (p *Publisher) tickQuestions() {
 	for _, queue := range p.readyQueues {
 		queue.questions, queue.deferred = append(queue.questions, queue.deferred...), nil
 	}
-	p.answerQuestions()
 }
 
 func (p *Publisher) answerQuestions() {
@@ -145,7 +144,7 @@ func (p *Publisher) isQueueBlocked(queue *questionQueue) bool {
 	return !p.leaders.IsServing(queue.shard.number) || p.links.IsWindowFull(&queue.stream.answers, maxUnreceivedAnswerBytes)
 }
 
-// finishRead follows the storage read for q, and uses its slot for further questions.
+// finishRead follows the storage read for q.
 func (p *Publisher) finishRead(shard *publishedShard, queue *questionQueue, q question, err error) {
 	if p.shards[shard.number] != shard {
 		return
@@ -159,7 +158,6 @@ func (p *Publisher) finishRead(shard *publishedShard, queue *questionQueue, q qu
 	default:
 		p.answerQuestion(queue, q)
 	}
-	p.answerQuestions()
 }
 
 // answerQuestion puts the answer among the stream's changes, so that exactly the later ones apply to it (H8).
@@ -192,6 +190,6 @@ func (p *Publisher) answerQuestion(queue *questionQueue, q question) {
 		p.answerCost += versionAnswerCost
 	}
 	p.links.RecordSent(&s.answers, answerBytes)
-	s.isUrgent = true
+	p.markUrgent(s)
 	p.appendChange(s, answer)
 }

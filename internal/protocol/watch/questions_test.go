@@ -21,6 +21,7 @@ func (h *harness) askVersions(keys []string) uint32 {
 func (h *harness) tickPublisher() (answeredKeys []string) {
 	h.Process.Now += tickInterval
 	h.publisher.Tick()
+	h.publisher.Flush()
 	for _, push := range h.Links.TakeLocalBatch().GetWatchPushes() {
 		for _, answer := range push.Changes {
 			answeredKeys = append(answeredKeys, answer.Item.Key)
@@ -115,6 +116,7 @@ func TestLeaderWithAColdCacheAnswersAsFastAsItsDiskAllows(t *testing.T) {
 				loaded := leaders.pendingReads[0]
 				leaders.pendingReads = leaders.pendingReads[1:]
 				loaded(nil)
+				h.publisher.Flush()
 			}
 		}
 		return tickCount

@@ -14,15 +14,10 @@ const (
 	closeTimeout = pushInterval / 2
 )
 
-// tickResolvedTimes starts closing a time at each multiple of pushInterval in cluster time, and pushes it on a later tick.
+// tickResolvedTimes starts closing a time at each multiple of pushInterval in cluster time, which Flush pushes.
 // All leaders thus advance together, and a watcher of many needs only one frame per interval.
 func (p *Publisher) tickResolvedTimes() {
 	now, period := p.process.Now, p.process.GetClusterTime()/uint64(pushInterval.Microseconds())
-	if p.pushDeadline != 0 && (p.closingCount == 0 || now >= p.pushDeadline) {
-		p.pushDeadline = 0
-		p.addResolvedTimes()
-		p.flushAllStreams()
-	}
 	if period != p.period && p.pushDeadline == 0 {
 		p.period, p.pushDeadline, p.closingCount = period, now+closeTimeout, 0
 		p.closeTimes()

@@ -183,6 +183,13 @@ func (h *Hub) detachShard(number uint32) {
 	}
 }
 
+// attachShard spares the first targets of a shard the wait for a tick.
+func (h *Hub) attachShard(number uint32) {
+	if h.shards[number].upstream == nil {
+		h.followLeader(number)
+	}
+}
+
 func (h *Hub) followLeaders() {
 	for i := range h.shards {
 		if shard := &h.shards[i]; shard.upstream != nil || !shard.isEmpty() { // the first test spares a cache miss

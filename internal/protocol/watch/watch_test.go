@@ -141,6 +141,7 @@ func (h *harness) publish(key, value string, time, latestTime uint64) {
 func (h *harness) tick() {
 	h.Process.Now += tickInterval
 	start := len(h.frames)
+	h.publisher.Flush() // first, so that closing a time takes a tick
 	h.publisher.Tick()
 	h.Tick()
 	h.Flush()

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -100,5 +101,31 @@ func TestNewLeaderAnswersForTheKeysThatMayHaveChanged(t *testing.T) {
 				t.Errorf("new leaders have answered for %d of %d resumed keys, expected %d of %d", len(answeredKeys), resumedCount, c.answerCount, c.keyCount)
 			}
 		})
+	}
+}
+
+// An opening needs a sample, a subscription, a load and then a resolved time. Only the last has to wait for a timer.
+func TestSubscriptionIsAnsweredWithoutWaitingForATick(t *testing.T) {
+	t.Parallel()
+	const boardCount, maxMeanDelay = 20, 15 * time.Millisecond
+	s := startBoardCluster(t, 5, 8)
+	var totalDelay time.Duration
+	for index := range boardCount {
+		var answeredAt time.Duration
+		s.observeBatches(func(batch *wire.PeerBatch) {
+			for _, push := range batch.WatchPushes {
+				if len(push.Changes) > 0 {
+					answeredAt = s.now
+				}
+			}
+		})
+		startedAt := s.now
+		b := s.startBoard(txn.WatchOptions{Keys: listNumberedKeys(fmt.Sprint("truck/", index, "/"), 20)}, s.servers[index%len(s.servers):][:1])
+		s.runFor(203 * time.Millisecond)
+		s.waitForBoards([]*board{b}, map[string]string{})
+		totalDelay += answeredAt - startedAt
+	}
+	if totalDelay/boardCount > maxMeanDelay {
+		t.Errorf("the last answer left after a mean of %v, expected at most %v", totalDelay/boardCount, maxMeanDelay)
 	}
 }
