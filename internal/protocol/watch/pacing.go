@@ -35,9 +35,13 @@ type subscriptionOwner interface {
 
 func (p *subscriptionPacer) canSubscribe() bool { return p.spentTargetCount < targetsPerTick }
 
-// isShardPaced reports whether a shard is unsubscribed only because others come first.
+// isShardPaced reports whether a shard is unsubscribed only because other subscriptions come first, here or at its leader.
 func (h *Hub) isShardPaced(number uint32) bool {
-	return !h.canSubscribe() && !h.shards[number].isSubscribed() && h.Routes.FindLeader(number) != 0
+	shard := &h.shards[number]
+	if u := shard.upstream; u != nil && !shard.isAcknowledged(shard.lastSequence) && u.acknowledgedAt != 0 && h.Process.Now-u.acknowledgedAt < maxFrontierLag {
+		return true
+	}
+	return !h.canSubscribe() && !shard.isSubscribed() && h.Routes.FindLeader(number) != 0
 }
 
 func (h *Hub) startQueuedWatchers() {

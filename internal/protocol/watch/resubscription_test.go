@@ -112,3 +112,21 @@ func TestAcknowledgementFollowsAllAnnouncements(t *testing.T) {
 		t.Fatalf("got %d pushes, expected a first one with a part of the announcements and sequence 0", len(pushes))
 	}
 }
+
+// Other streams leave this one a batch every 40 ms, so its resubscription takes longer than a watch may stall.
+func TestResubscriptionFollowsThePaceOfABusyLeader(t *testing.T) {
+	h, keys := watchTaggedKeys(t, 100*targetsPerTick)
+	shard := &h.shards[h.findShard(keys[0])]
+	h.changeLeader(keys[0])
+	for tickCount := 0; tickCount == 0 || !shard.isAcknowledged(0); tickCount++ {
+		if h.publisher.indexedTargetCount = 2 * maxIndexedTargets; tickCount%4 == 0 {
+			h.publisher.indexedTargetCount--
+		}
+		if h.tick(); len(h.publisher.streams[0].backlog) > 2*resumedKeysPerTarget {
+			t.Fatalf("the leader has %d waiting batches, expected at most %d", len(h.publisher.streams[0].backlog), 2*resumedKeysPerTarget)
+		}
+		if failure := h.HandleRequest(1, &wire.WatchRequest{Id: 1}); failure != nil {
+			t.Fatalf("the watch has failed after %d ticks: %v", tickCount, failure)
+		}
+	}
+}

@@ -22,6 +22,7 @@ type upstream struct {
 	server                   uint32
 	shardCount               int
 	acknowledgedSequence     uint64
+	acknowledgedAt           time.Duration // when acknowledgedSequence last grew
 	heardAt                  time.Duration
 	isOpened, isClosed       bool
 	lastNumber, directNumber uint64 // of the last push applied, and of the last direct one
@@ -217,6 +218,8 @@ func (h *Hub) followLeader(number uint32) {
 		shard.upstream.shardCount++
 		shard.routeEpoch, shard.retryAt = epoch, h.Process.Now+resubscribeDelay
 		shard.targets.startVisit()
+	} else if shard.upstream.acknowledgedSequence < shard.generation {
+		return // other shards' subscriptions would queue behind further batches
 	}
 	for shard.targets.unvisitedCount > 0 && h.canSubscribe() {
 		h.resubscribeBatch(number)
@@ -261,6 +264,9 @@ func (h *Hub) HandleBatch(from uint32, batch *wire.PeerBatch) {
 }
 
 func (h *Hub) applyPush(u *upstream, push *wire.WatchPush) {
+	if push.Sequence > u.acknowledgedSequence {
+		u.acknowledgedAt = h.Process.Now
+	}
 	u.heardAt, u.acknowledgedSequence, u.lastNumber = h.Process.Now, push.Sequence, push.Number
 	h.pushCount++
 	for _, pushed := range push.Changes {

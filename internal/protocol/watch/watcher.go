@@ -220,7 +220,7 @@ func (h *Hub) checkProgress(w *watcher) *wire.Failure {
 			h.sendFrame(w, &wire.WatchFrame{}, 0)
 		}
 	case w.cursor == nil && h.isShardPaced(shard):
-		if w.isConsistent {
+		if w.stalledSince = h.Process.Now; w.isConsistent { // the first resolved time follows the acknowledgement
 			h.sendFrame(w, &wire.WatchFrame{}, 0)
 		}
 	default:
