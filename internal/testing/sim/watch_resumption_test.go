@@ -151,13 +151,14 @@ func TestWatchesContinueWithoutTransferringUnchangedObjects(t *testing.T) {
 						s.blockLink(others[0].id, other.id, 500*time.Millisecond, true)
 					}
 				} else {
-					for _, b := range boards {
-						b.client.sessionServers = others[1:2]
-						b.client.pause(500 * time.Millisecond)
-					}
 					s.killServer(others[0], false, time.Hour)
 				}
 				s.writeBoardValues(others[2:], map[string]string{keys[0]: "edited", keys[1]: "", keys[objectCount]: "created"}, expected)
+				for _, b := range boards {
+					if fault == "session_server" { // only now, because a commit during a load reaches a client twice
+						b.client.sessionServers = others[1:2]
+					}
+				}
 				s.waitForBoards(boards, expected)
 				t.Logf("per board: %d bodies and %d bytes; %d bodies between servers; current after %v",
 					clientBodyCount/boardCount, clientBytes/boardCount, pushedBodyCount, s.now-failedAt)
