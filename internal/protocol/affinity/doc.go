@@ -26,9 +26,9 @@
 //     companions go first, in one attempt. A sequencer's batch carries the moves of its own objects.
 //  6. A join needs no sample: the front end adds a group change to the client's own commit. It applies to a new object
 //     that the commit links with placed objects of one shard, and to an element that it links both ways to a container
-//     in another group. No shard takes more than 1/64 of the joins, or four times its share. A commit under an advisory
-//     lock has none, so its elements follow after a sample. If a shard is unavailable, the next attempt has none
-//     either.
+//     in another group. No shard takes more than 1/64 of the joins, or four times its share; at its own leader, up to
+//     1/8 of those with a changed anchor. A commit under an advisory lock has none, so its elements follow after a
+//     sample. If a shard is unavailable, the next attempt has none either.
 //
 // An import finds groups itself (admin/bulk/link_graph.go): the small connected components of its references. The
 // anchor is an object that is only referred to, or else the only one that nothing refers to, or else the most linked.

@@ -22,6 +22,9 @@ const (
 	maxFairShares    = 4
 	joinBurst        = 8
 	joinWindow       = 4096
+	// Clients send a commit to the leader of most of its objects, which so sees all the joins of its own shards, and few others.
+	// Their share grows with the number of servers, up to this factor, unless the anchor is only read.
+	maxLeaderShareFactor = 8
 )
 
 // Join is an object that may enter the group of another, its anchor, in the attempt of the transaction that links them.
@@ -70,12 +73,19 @@ func (p *Placer) ListJoins(commit *wire.Commit, findShard func(key string, named
 		} else if a.shard == keyspace.FindShard(a.key, shardCount) {
 			anchor = f.findAnchorOfNewObject(a, shardCount)
 		}
-		if anchor != nil && anchor.shard != a.shard && len(joins) < maxJoinCount && f.admitJoin(anchor.shard, shardCount) {
+		if anchor != nil && anchor.shard != a.shard && len(joins) < maxJoinCount && f.admitJoin(anchor.shard, shardCount, p.computeShareFactor(anchor)) {
 			joins = append(joins, Join{Key: a.key, AnchorKey: anchor.key, Shard: a.shard, AnchorShard: anchor.shard, isNew: !a.exists})
 		}
 	}
 	clear(f.accesses)
 	return joins
+}
+
+func (p *Placer) computeShareFactor(anchor *access) int {
+	if anchor.isChanged && p.environment.IsLeader(anchor.shard) {
+		return min(len(p.process.Layout.Servers), maxLeaderShareFactor)
+	}
+	return 1
 }
 
 // mayHaveJoins reports whether parts are small, and write a reference.
@@ -170,8 +180,8 @@ func (f *joinFinder) findAnchorOfNewObject(a *access, shardCount uint32) *access
 	return nil
 }
 
-// admitJoin counts a join to shard, and reports whether that is within its share.
-func (f *joinFinder) admitJoin(shard, shardCount uint32) bool {
+// admitJoin counts a join to shard, and reports whether that is within shareFactor times its share.
+func (f *joinFinder) admitJoin(shard, shardCount uint32, shareFactor int) bool {
 	if f.recentCounts == nil {
 		f.recentCounts = make([]uint16, shardCount)
 	}
@@ -182,7 +192,7 @@ func (f *joinFinder) admitJoin(shard, shardCount uint32) bool {
 		}
 	}
 	f.recentCounts[shard]++
-	return int(f.recentCounts[shard]) <= joinBurst+max(f.recentCount/joinShareDivisor, maxFairShares*f.recentCount/int(shardCount))
+	return int(f.recentCounts[shard]) <= joinBurst+max(shareFactor*f.recentCount/joinShareDivisor, maxFairShares*f.recentCount/int(shardCount))
 }
 
 // BuildGroupChange takes the wire.WholeObject items of j's object and, unless AnchorGroup is set, of its anchor.

@@ -22,6 +22,8 @@ type Environment interface {
 	StartMoves(batch *Batch)
 	// HasSpareCapacity reports whether the scheduler allows another batch.
 	HasSpareCapacity() bool
+	// IsLeader reports whether this server leads shard.
+	IsLeader(shard uint32) bool
 }
 
 // Placer is the automatic placement of one front end.

@@ -21,6 +21,10 @@ func (h *placementEnvironment) SendUsageRequest(request *wire.ShardRequest) {
 
 func (h *placementEnvironment) HasSpareCapacity() bool { return h.process.Scheduler.Placement.IsIdle() }
 
+func (h *placementEnvironment) IsLeader(shard uint32) bool {
+	return h.routes.FindLeader(shard) == h.process.Server
+}
+
 // StartMoves does not wait for the scheduler, because the objects' use may change. The batch's cost delays the next
 // one instead.
 func (h *placementEnvironment) StartMoves(batch *affinity.Batch) {

@@ -165,3 +165,32 @@ func TestTransferCommitsWhenTheElementsDirectoryHasJustFailed(t *testing.T) {
 		}
 	}
 }
+
+// A busy client sends each commit to the leader of its depot, which so sees the joins of only a fifth of the shards.
+func TestNewObjectsJoinTheirDepotsAtTheDepotsLeader(t *testing.T) {
+	t.Parallel()
+	const depotCount, rate, duration, minJoinedFraction = 200, 250, 16 * time.Second, 0.95
+	c := startPlacedCluster(t, 5, 256, 2*time.Millisecond, func(c *config) { c.limits.MovesPerSecond = 1000 })
+	c.loadClients = []*client{c.addClient(64 << 20)}
+	for depot := range depotCount {
+		c.commitOnce(func(tx *txn.Tx) (err error) {
+			keys := listDepotKeys(depot)[:2]
+			for _, key := range keys {
+				err = errors.Join(err, tx.Put(key, nil), tx.ChangeGroup(&wire.GroupChange{Key: key, Group: keyspace.HashGroup(keys[0])}))
+			}
+			return err
+		})
+	}
+	createdCount := 0
+	c.startStream("creations", rate, duration, func() func(*txn.Tx) error {
+		createdCount++
+		shipment, keys := fmt.Sprint("shipment/", createdCount), listDepotKeys(createdCount % depotCount)[:2]
+		return func(tx *txn.Tx) error {
+			return errors.Join(rewriteObjects(keys)(tx), tx.Put(shipment, nil, txn.Ref{Key: keys[1]}))
+		}
+	})
+	c.advance(duration + time.Second)
+	if joinCount := c.sumCounter("placement_joins"); float64(joinCount) < minJoinedFraction*float64(createdCount) {
+		t.Errorf("%d of %d new objects have joined their depots, expected a fraction of %v", joinCount, createdCount, minJoinedFraction)
+	}
+}

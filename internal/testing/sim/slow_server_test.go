@@ -12,7 +12,7 @@ import (
 )
 
 // startPlacedCluster returns idle servers with F=2 and the production placement.
-func startPlacedCluster(t *testing.T, serverCount, shardCount int, roundTrip time.Duration) *depotCluster {
+func startPlacedCluster(t *testing.T, serverCount, shardCount int, roundTrip time.Duration, adjustments ...func(*config)) *depotCluster {
 	s := newSimulation(*firstSeed, nil)
 	s.config = config{
 		serverCount: serverCount, faultTolerance: 2, shardCount: shardCount, limits: node.DefaultLimits(1 << 30), segmentBytes: 1 << 20,
@@ -20,6 +20,9 @@ func startPlacedCluster(t *testing.T, serverCount, shardCount int, roundTrip tim
 		flushDelay: hotRoundTrip / 40, usesRealPlacement: true,
 	}
 	s.config.sendsDeadlines, s.config.limits.MovesPerSecond = true, 0
+	for _, adjust := range adjustments {
+		adjust(&s.config)
+	}
 	t.Cleanup(s.stopTasks)
 	t.Cleanup(func() {
 		if s.err != nil {
