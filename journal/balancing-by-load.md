@@ -37,4 +37,5 @@ stayed at 1.36 to 1.39. The busiest server then led a single shard, so no plan c
 - Windows timed by the controller's steps were off by up to a fifth, because a report can be a second old. Leaders kept moving under a
   constant load. Each window now uses the times of its leader's reports.
 - On 20 saturated machines, 1,850 handovers in 30 s came with 525 changes of configuration. The likely cause is loads measured while
-  stalled servers handed their shards over, so a degraded server now discards the measurements.
+  stalled servers handed their shards over, so a degraded server discarded the measurements. A large cluster nearly always has one, so
+  [it now stops only the exchange of replicas](load-stays-on-few-servers.md).

@@ -75,6 +75,11 @@ visibly placed. No rule inside one transaction tells a truck from a tariff, so e
 
 With half creations and half reassignments, placement reaches 1.49 to 1.51 shards and no moves, instead of 1.8 and 0.3. That is the floor: a creation must write its directory (P1).
 
+A model-run test later measured 1.60 shards and 0.08 moves on five servers. The first guess, a busy machine, was wrong: a log of each decision showed that the bound refused 30% of the joins.
+A busy client sends such a commit to the leader of its depot, so a front end saw the joins of only a fifth of the shards, each at five times its share in the cluster. The bound of a shard at its own leader now
+grows with the number of servers, up to 1/8 of the joins, if the commit changes the anchor. A tariff that is only read keeps 1/64. The same test then had 1.50 shards and no moves (one run; two before).
+The cost is that an object which every creation changes and refers to can attract an eighth of them. `TestNewObjectsJoinTheirDepotsAtTheDepotsLeader` had 60% joined without the change.
+
 ## Transfers
 
 One transaction in ten moves a shipment. With a later move that was 22% of the servers' CPU (212 us against 165 with `--transfer-fraction 0`).

@@ -75,7 +75,7 @@ Of the 171 scripts that reproduce the bugs of earlier releases, 163 passed on 7f
 | A reused attempt ID | Could not read its objects within 20 s beside other work, and passed alone. |
 | Small scans after a bulk write | **Fails:** a p99 of 257 and 318 ms, against 100. b69ded6 had 145 to 435 ms in five runs, and passed a sixth. |
 | The locks of a dependent vote | **Fails:** an open bug (`TestInheritedDependentVoteDoesNotWaitForAnotherShard`). |
-| Placement of new objects | **Fails:** 1.6 shards per transaction, against a limit of 1.5, which is also [the floor](cold-start.md#new-objects). |
+| Placement of new objects | It failed with 1.6 shards per transaction, and [now reaches the floor](cold-start.md#new-objects) of 1.5. |
 | Large pending votes | Obsolete: its attempts no longer stay pending. The [adapted copy](checked-tests-and-cases.md#the-older-reproduction-cases) was not run. |
 
 Five of the passes are adapted copies, which nobody else has checked. Three derive their commits' nonces, one deploys each generator of IDs as its own package, and one runs `cluster prefer-zones` and waits 5 s longer.

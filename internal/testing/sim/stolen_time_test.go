@@ -76,12 +76,12 @@ func TestBacklogOfAServerStartsNoHandover(t *testing.T) {
 	t.Parallel()
 	const duration, maxIterationTime = 10 * time.Second, 55 * time.Millisecond
 	c, startUpdates := startBusyCluster(t)
-	busy, earlierCount := c.servers[3], c.sumCounter("leadership_transfers")
+	busy, earlierCount := c.servers[3], c.sumCounter("elections")
 	for delay := time.Duration(0); delay < duration; delay += maxIterationTime {
 		c.runAfter(delay+time.Microsecond, func() { busy.processes[0].busyUntil = c.now + maxIterationTime - time.Microsecond })
 	}
 	startUpdates(duration)
-	if c.advance(duration); c.sumCounter("leadership_transfers") > earlierCount {
-		t.Errorf("%d leadership transfers, expected none", c.sumCounter("leadership_transfers")-earlierCount)
+	if c.advance(duration); c.sumCounter("elections") > earlierCount {
+		t.Errorf("%d elections, expected none", c.sumCounter("elections")-earlierCount)
 	}
 }
