@@ -26,6 +26,10 @@
 // cut past its session server's clock at the end of those reads. Watches never validate, lock or delay a commit. A
 // session server lets its watchers load about 1,000 keys or 64 prefixes at a time.
 //
+// A sample of a watch's keys tells on which shard to subscribe to the others (locations.go). A new leader answers only for
+// the keys that may have changed (resubscription.go). A leader indexes, answers and frees a bounded number of keys per tick
+// (subscription_backlog.go, questions.go).
+//
 // In a large cluster, a session is advised to move to the leader of most of its calls and watched changes
 // (protocol/frontend/session_advice.go).
 //

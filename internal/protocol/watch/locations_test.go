@@ -36,3 +36,10 @@ func TestWatchOfOneGroupDoesNotVisitTheDirectories(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstTargetsOfAShardCountOnceTowardsThePace(t *testing.T) {
+	h, keys := newHarness(4<<20), listTaggedKeys("watched", 100)
+	if h.startWatch(1, &wire.WatchRequest{Keys: keys}); h.spentTargetCount != len(keys) || h.shards[h.findShard(keys[0])].upstream == nil {
+		t.Errorf("the hub has counted %d targets, expected %d, and a subscription before the next tick", h.spentTargetCount, len(keys))
+	}
+}

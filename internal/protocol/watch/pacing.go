@@ -76,10 +76,11 @@ func (h *Hub) subscribeWatcher(w *watcher) {
 			}
 		}
 	}
+	spentCount := h.spentTargetCount + len(isListed)
 	for _, p := range w.parts {
-		h.attachShard(p.shard)
+		h.attachShard(p.shard) // counts the same targets
 	}
-	h.spentTargetCount += len(isListed)
+	h.spentTargetCount = max(h.spentTargetCount, spentCount)
 	h.schedule(w)
 }
 

@@ -43,7 +43,6 @@ func (h *Hub) canResume(k *watchedKey) bool {
 func (h *Hub) resubscribeBatch(number uint32) {
 	shard := &h.shards[number]
 	subscription := h.startSubscription(number, false)
-	subscription.ResumeTime = shard.resumePoint.time
 	for _, t := range shard.targets.takeBatch(targetsPerTick) {
 		k := h.findKey(t)
 		if k == nil || k.state != keyDeparted {
@@ -52,7 +51,8 @@ func (h *Hub) resubscribeBatch(number uint32) {
 			}
 		}
 		if k != nil && h.canResume(k) {
-			k.sequence, subscription.ResumedKeys = subscription.Sequence, append(subscription.ResumedKeys, t.text)
+			k.sequence, subscription.ResumeTime = subscription.Sequence, shard.resumePoint.time
+			subscription.ResumedKeys = append(subscription.ResumedKeys, t.text)
 			continue
 		}
 		if k != nil && k.state != keyDeparted {
