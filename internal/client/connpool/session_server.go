@@ -182,6 +182,7 @@ func (p *Pool) adoptStandbyLocked() {
 	p.nextSearchAt, p.searchDelay, p.advisedServer = 0, 0, 0
 	if previous := p.sessionServer.Swap(c); previous != nil {
 		p.retireLocked(previous)
+		p.environment.WakeWatchers() // else the next frame would wake one, and then wait for the watch to reopen
 	}
 	p.scheduleZoneMoveLocked(moveDelay)
 }

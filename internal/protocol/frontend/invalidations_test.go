@@ -14,7 +14,7 @@ func TestOnlyAnIdleWatchingClientGetsItsInvalidationsLate(t *testing.T) {
 	const idleWatcher, activeWatcher, idleClient = 1, 2, 3
 	state := nodestate.NewState(1, 1, &wire.Layout{Shards: []*wire.ReplicaSet{{}}})
 	links := link.NewTable(state, nil)
-	h := New(state, links, route.NewTable(state, links), nil, nil, Limits{WatchBytes: 1 << 20})
+	h := New(state, links, route.NewTable(state, links), nil, func(uint32) int { return 0 }, Limits{WatchBytes: 1 << 20})
 	state.Now = time.Hour
 	for client := uint32(idleWatcher); client <= idleClient; client++ {
 		if h.OpenSession(client, Identity{}); client != idleClient {

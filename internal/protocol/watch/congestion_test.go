@@ -16,7 +16,7 @@ func TestWatchesOfACongestedClientWaitAndThenResume(t *testing.T) {
 	h.publishNow("b", "edit")
 	h.expectFrames(t, "2:b=edit 2:consistent")
 	isCongested = false
-	h.expectFrames(t, "1:b=edit 1:consistent 3:{q}=page 3:consistent")
+	h.expectFrames(t, "3:{q}=page 3:consistent 1:b=edit 1:consistent")
 }
 
 func TestSlowClientGetsEachItemOfAnUnchangedResultOnce(t *testing.T) {

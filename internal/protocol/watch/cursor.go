@@ -60,7 +60,7 @@ func (h *Hub) closeCursor(w *watcher) {
 // serveCursor is serveWatcher for a live query. A query advances only when one of its watchers is served.
 func (h *Hub) serveCursor(w *watcher) (staysScheduled bool) {
 	c, q := w.cursor, w.cursor.query
-	w.dueAt = h.getRecheckTime()
+	w.dueAt = h.getRecheckTime(recheckInterval)
 	if !w.isBlocked() {
 		q.advance(h)
 	}

@@ -13,12 +13,6 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/protocol/route"
 )
 
-const (
-	// A tick serves firstServedCount watchers at once, and spreads the others over servingPeriod.
-	firstServedCount = 2
-	servingPeriod    = 10 * time.Millisecond
-)
-
 // HubConfig is what a Hub uses.
 type HubConfig struct {
 	Process *nodestate.State
@@ -66,25 +60,21 @@ type Hub struct {
 	HubConfig
 	clients      map[uint32]map[uint64]*watcher
 	watchers     []*watcher // the open ones
-	scheduled    []*watcher // those that may have a frame to send
-	due          []*watcher // taken from scheduled by the last tick
-	servedCount  int        // of due
-	tickedAt     time.Duration
 	targetBytes  int
 	versionBytes int
 	backlogBytes int
 	dueChanges   []*change // reused by takeChanges
 
-	shards          []subscribedShard
-	keys            map[string]*watchedKey
-	upstreams       []*upstream
-	lastSequence    uint64
-	pushCount       uint64
-	tickedPushCount uint64 // as of the last tick
+	shards       []subscribedShard
+	keys         map[string]*watchedKey
+	upstreams    []*upstream
+	lastSequence uint64
+	pushCount    uint64
 
 	listings        map[string]*listing // by prefix
 	pendingListings []*listing          // includes all those with isPending
 
+	watcherScheduler
 	loadTable
 	subscriptionPacer
 	queries queryTable
@@ -124,6 +114,7 @@ func (h *Hub) HandleRequest(client uint32, request *wire.WatchRequest) *wire.Fai
 		w.lowWatermark = max(w.lowWatermark, h.Process.GetCommitClockBase(), h.readClock())
 		w.isLoaded, w.dueAt = true, 0
 		h.endLoad(w)
+		h.wake(w)
 	}
 	h.schedule(w)
 	return h.checkProgress(w)
@@ -200,11 +191,9 @@ func (h *Hub) CloseClient(client uint32) {
 
 // Tick follows the shards' leaders, and selects the watchers that the next flushes serve.
 func (h *Hub) Tick() {
-	h.serveDue(len(h.due))
+	h.finishTick()
 	h.expireLoads()
 	h.queries.requestedCount, h.spentTargetCount = 0, max(h.spentTargetCount-targetsPerTick, 0)
-	clear(h.due)
-	h.due, h.servedCount, h.tickedAt = h.due[:0], 0, h.Process.Now
 	h.tickUnsubscriptions()
 	if len(h.watchers)+len(h.upstreams)+len(h.scheduled)+len(h.queuedWatchers)+len(h.pendingListings) == 0 {
 		return
@@ -214,44 +203,8 @@ func (h *Hub) Tick() {
 	h.tickUpstreams()
 	h.startListings()
 	h.limitBacklogs()
-	hasNewPush := h.pushCount != h.tickedPushCount
-	h.tickedPushCount = h.pushCount
-	h.scheduled = slices.DeleteFunc(h.scheduled, func(w *watcher) bool {
-		isDue := h.Process.Now >= w.dueAt || hasNewPush && h.Process.Now >= w.nextFrameAt || w.isClosed
-		if isDue {
-			h.due = append(h.due, w)
-		}
-		return isDue
-	})
-}
-
-// Flush serves a share of the due watchers that grows with the time since the last tick. Each frame
-// is a system call, and commits would wait behind those of a whole tick.
-func (h *Hub) Flush() {
-	if len(h.sampledWatchers) > 0 {
-		h.startQueuedWatchers()
-	}
-	if h.servedCount < len(h.due) {
-		elapsed := min(h.Process.Now-h.tickedAt, servingPeriod)
-		h.serveDue(min(len(h.due), firstServedCount+int(time.Duration(len(h.due))*elapsed/servingPeriod)))
-	}
-}
-
-// serveDue serves the watchers of due up to the index end.
-func (h *Hub) serveDue(end int) {
-	for ; h.servedCount < end; h.servedCount++ {
-		w := h.due[h.servedCount]
-		if w.isScheduled = false; !w.isClosed && h.serveWatcher(w) {
-			h.schedule(w)
-		}
-	}
+	h.selectDueWatchers()
 }
 
 // HasWatch reports whether client has an open watch.
 func (h *Hub) HasWatch(client uint32) bool { return h.clients[client] != nil }
-
-func (h *Hub) schedule(w *watcher) {
-	if !w.isScheduled {
-		w.isScheduled, h.scheduled = true, append(h.scheduled, w)
-	}
-}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/fifo"
 	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
 )
 
@@ -24,6 +25,7 @@ const (
 type loadTable struct {
 	loading            []*watcher // may include some whose slot has ended, until the next tick
 	loadingTargetCount int
+	waitingToLoad      []*watcher // in order of arrival; includes all those with isWaitingToLoad
 }
 
 // loadSlot is a part of a watcher.
@@ -47,8 +49,21 @@ func (t *loadTable) endLoad(w *watcher) {
 }
 
 func (h *Hub) waitToLoad(w *watcher) {
-	h.endLoad(w)
-	w.isWaitingToLoad = true
+	if h.endLoad(w); !w.isWaitingToLoad {
+		w.isWaitingToLoad, h.waitingToLoad = true, append(h.waitingToLoad, w)
+	}
+}
+
+// wakeNextLoader follows the last of h.woken, and reports whether it has added a watcher for a free slot.
+func (h *Hub) wakeNextLoader() bool {
+	for len(h.woken) == 0 && len(h.waitingToLoad) > 0 && h.hasFreeSlot() {
+		w := h.waitingToLoad[0]
+		if h.waitingToLoad = fifo.RemoveAt(h.waitingToLoad, 0); w.isWaitingToLoad && !w.isClosed {
+			w.isWaitingToLoad, w.dueAt = false, 0
+			h.wake(w)
+		}
+	}
+	return len(h.woken) > 0
 }
 
 func (h *Hub) expireLoads() {

@@ -80,6 +80,7 @@ func (h *Hub) startSampling(w *watcher) bool {
 			}
 			if w.isSampled = w.isSampled || len(locations) == neededCount || answerCount == len(sample); w.isSampled {
 				h.sampledWatchers = append(h.sampledWatchers, w)
+				h.startQueuedWatchers()
 			}
 		})
 	}

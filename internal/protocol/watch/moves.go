@@ -188,7 +188,7 @@ func (h *Hub) moveKey(k *watchedKey, number uint32, state keyState) {
 
 func (w *watcher) followKey(h *Hub, k *watchedKey, previousShard uint32) {
 	w.moveTarget(k.target, previousShard, k.shard)
-	h.schedule(w)
+	h.wake(w)
 }
 
 func (w *watcher) moveTarget(t target, source, destination uint32) {

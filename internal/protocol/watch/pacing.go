@@ -81,7 +81,7 @@ func (h *Hub) subscribeWatcher(w *watcher) {
 		h.attachShard(p.shard) // counts the same targets
 	}
 	h.spentTargetCount = max(h.spentTargetCount, spentCount)
-	h.schedule(w)
+	h.wake(w)
 }
 
 func (h *Hub) queueUnsubscription(owner subscriptionOwner) {

@@ -114,7 +114,7 @@ func (h *Hub) endGap(shard uint32, t target, changedKeys []string) {
 			for _, key := range changedKeys {
 				h.addMissedKey(w, key)
 			}
-			h.schedule(w)
+			h.wake(w)
 		}
 	}
 }

@@ -39,7 +39,7 @@ func TestNoSnapshotWithinAGap(t *testing.T) {
 	h.changeLeader("a")
 	h.publish("b", "1", changeTime, 0)
 	h.locks = map[string]uint64{"a": changeTime + 1}
-	h.expectFrames(t, "1:b=1 2:b=1 2:consistent")
+	h.expectFrames(t, "2:b=1 2:consistent 1:b=1")
 	h.locks = nil
 	h.expectFrames(t, "1:consistent")
 }

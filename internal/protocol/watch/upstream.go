@@ -53,6 +53,7 @@ type subscribedShard struct {
 	areLocksSorted bool   // by key; findResolvedTime sorts them
 	resolvedPush   uint64 // the Hub.pushCount of the push that had resolvedTime
 	resumePoint    resumePoint
+	waiters        []*watcher // includes all those whose awaitedShard it is
 
 	pendingCount int           // of its keys with keyUnlocated, and its pending listings
 	movingCount  int           // of its keys with keyDeparted or keyArrived
@@ -176,7 +177,7 @@ func (h *Hub) sendClose(server uint32, id uint64) {
 
 func (h *Hub) detachShard(number uint32) {
 	shard := &h.shards[number]
-	if shard.upstream != nil {
+	if h.wakeWaiters(shard); shard.upstream != nil {
 		h.sendSubscription(number, nil, true)
 		shard.upstream.shardCount--
 		shard.saveResumePoint()
@@ -291,6 +292,7 @@ func (h *Hub) applyPush(u *upstream, push *wire.WatchPush) {
 			shard.resolvedTime, shard.resolvedPush = push.ResolvedTimes[i], h.pushCount
 			shard.locks = nil
 			h.settleArrivedKeys(number)
+			h.wakeWaiters(shard)
 		}
 	}
 	for _, lock := range push.Locks {

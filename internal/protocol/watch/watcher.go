@@ -16,8 +16,6 @@ const (
 	// maxBlockedBacklogBytes while the client is not consuming frames.
 	maxBacklogBytes        = 16 << 20
 	maxBlockedBacklogBytes = 1 << 20
-	// recheckInterval is how often a waiting watcher is served while no push arrives.
-	recheckInterval = 20 * time.Millisecond
 	// A watch is stalled once its frontier has been over maxFrontierLag behind for stallTimeout.
 	maxFrontierLag = time.Second
 	stallTimeout   = 1500 * time.Millisecond
@@ -69,17 +67,15 @@ type watcher struct {
 
 	position, reportedPosition, reloadPosition uint64
 
-	// It is served again at dueAt or, after nextFrameAt, once a push has arrived.
-	dueAt, nextFrameAt time.Duration
-	delayedSince       time.Duration // 0 unless it waits for versions or for a load slot
-	stalledSince       time.Duration // 0 unless the frontier lagged when last checked
+	delayedSince time.Duration // 0 unless it waits for versions or for a load slot
+	stalledSince time.Duration // 0 unless the frontier lagged when last checked
 
 	needsFullReload bool
 	isLoaded        bool // the client has read the shards of the frame at reloadPosition
 	isConsistent    bool // as the last frame said
-	isScheduled     bool
 	isClosed        bool
 
+	watcherSchedule
 	loadSlot
 	locationGuess
 }
@@ -123,14 +119,16 @@ func (w *watcher) takeChange(h *Hub, c *change) {
 	if w.backlogBytes > maxBacklogBytes || (w.isBlocked() && w.backlogBytes > maxBlockedBacklogBytes) {
 		h.dropBacklog(w)
 	}
-	h.schedule(w)
+	if w.awaitedShard == nil || w.needsFullReload { // a change does not advance the frontier
+		h.wake(w)
+	}
 }
 
 func (w *watcher) missChanges(h *Hub, t target) {
 	if directory := h.findDirectory(t.text); !h.tracksVersions(t) || containsShard(w.loadingDirectories, directory) {
 		w.addMissedDirectory(directory)
 	}
-	h.schedule(w)
+	h.wake(w)
 }
 
 // removeChanges removes the changes for which isRemoved returns true from w's backlog.
@@ -162,7 +160,7 @@ func (h *Hub) limitBacklogs() {
 		for _, w := range h.watchers {
 			if w.backlogBytes*len(h.watchers) >= totalBytes {
 				h.dropBacklog(w)
-				h.schedule(w)
+				h.wake(w)
 			}
 		}
 	}
@@ -235,10 +233,6 @@ func (h *Hub) startInterval(w *watcher) {
 	w.dueAt, w.stalledSince = w.nextFrameAt, 0
 }
 
-func (h *Hub) getRecheckTime() time.Duration {
-	return h.tickedAt + recheckInterval - servingPeriod/2 // ticks are not exactly periodic
-}
-
 // serveWatcher sends w's next frame if there is one, and reports whether w must be served again.
 func (h *Hub) serveWatcher(w *watcher) (staysScheduled bool) {
 	if w.cursor != nil {
@@ -247,23 +241,19 @@ func (h *Hub) serveWatcher(w *watcher) (staysScheduled bool) {
 	if w.isBlocked() {
 		return false // until the client reports its position
 	}
-	if w.dueAt = h.getRecheckTime(); h.IsCongested(w.client) {
+	if w.dueAt = h.getRecheckTime(recheckInterval); h.IsCongested(w.client) {
 		return true
 	}
-	if w.isWaitingToLoad && !h.hasFreeSlot() {
+	if w.isWaitingToLoad && !h.hasFreeSlot() || h.awaitsVersions(w) {
+		w.dueAt = h.getRecheckTime(wakeTimeout)
 		h.reportDelay(w)
 		return true
 	}
-	if h.awaitsVersions(w) {
-		w.nextFrameAt = w.dueAt // a failover has many such watchers, and a push at every tick
-		h.reportDelay(w)
-		return true
-	}
-	frontier, _, isSubscribed := h.findFrontier(w)
+	frontier, limitingShard, isSubscribed := h.findFrontier(w)
 	if !isSubscribed {
-		w.nextFrameAt = w.dueAt
 		return true
 	}
+	w.dueAt = h.getRecheckTime(wakeTimeout)
 	if w.held != nil {
 		h.resumeWatcher(w)
 	}
@@ -285,7 +275,10 @@ func (h *Hub) serveWatcher(w *watcher) (staysScheduled bool) {
 			h.startInterval(w)
 		}
 	}
-	return frontier == 0 || len(w.backlog) > 0 || (w.isLoaded && !w.isConsistent)
+	if staysScheduled = frontier == 0 || len(w.backlog) > 0 || (w.isLoaded && !w.isConsistent); staysScheduled {
+		h.awaitResolvedTime(w, limitingShard)
+	}
+	return staysScheduled
 }
 
 // reportDelay tells a client that has waited long that its copies are no longer current.
