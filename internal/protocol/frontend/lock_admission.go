@@ -13,8 +13,8 @@ import (
 
 // A request waits until it could no longer commit in time, or for its MaxQueueDelayMs. Nothing is refused earlier until the
 // object is overloaded: its oldest request has waited for a third of that limit, and the queue is clearly longer than what
-// it serves within the limit, at the rate that it has had during that wait. The queue is then cut to a little less than it
-// serves, and refuses the arrivals that would exceed that (journal/lock-admission.md).
+// it serves within the limit, at the rate that it has had during that wait, and its delay grows accordingly. The queue is then
+// cut to a little less than it serves, and refuses the arrivals that would exceed that (journal/lock-admission.md).
 const (
 	// A shorter wait, or one with fewer grants, measures a burst or a stall, and not the queue.
 	measuredDelayDivisor = 3
@@ -29,7 +29,8 @@ const (
 
 // waitList has the lock requests of all sessions for one contended object.
 type waitList struct {
-	waiters      []*lockRequest // in the order of arrival
+	waiters      []*lockRequest // in the order of their grants: by the age of their transactions
+	waitingSince time.Duration  // when waiters was last empty
 	waitingBytes int
 	// arrivalCount and grantCount count all requests so far.
 	arrivalCount, grantCount int
@@ -49,17 +50,20 @@ type waitList struct {
 
 func (w *waitList) addWaiter(r *lockRequest) {
 	w.arrivalCount++
-	r.arrivalNumber, r.earlierGrantCount = w.arrivalCount, w.grantCount
-	w.waiters, w.waitingBytes = append(w.waiters, r), w.waitingBytes+r.bytes
+	r.arrivalNumber, r.earlierGrantCount, r.earlierDelay = w.arrivalCount, w.grantCount, w.delay
+	if len(w.waiters) == 0 {
+		w.waitingSince = r.arrivedAt
+	}
+	w.waiters, w.waitingBytes = slices.Insert(w.waiters, w.findIndex(r), r), w.waitingBytes+r.bytes
 	r.earlierStalledTime = w.stalledTime + w.measureStall(r.arrivedAt)
 }
 
 // measureStall returns the length of the current stall, or 0. A request must be waiting.
 func (w *waitList) measureStall(now time.Duration) time.Duration {
 	if w.slowTurnStartedAt != 0 {
-		return now - max(w.slowTurnStartedAt, w.waiters[0].arrivedAt)
+		return now - max(w.slowTurnStartedAt, w.waitingSince)
 	}
-	if gap := now - max(w.leaseEndsAt, w.waiters[0].arrivedAt); gap > timeouts.Poll {
+	if gap := now - max(w.leaseEndsAt, w.waitingSince); gap > timeouts.Poll {
 		return gap
 	}
 	return 0
@@ -73,9 +77,18 @@ func (w *waitList) recordGrant(now time.Duration, memberCount int, isClientSlow 
 	}
 }
 
+func compareArrivals(a, b *lockRequest) int { return cmp.Compare(a.arrivalNumber, b.arrivalNumber) }
+
+// findIndex returns the number of waiters that are ahead of r.
+func (w *waitList) findIndex(r *lockRequest) int {
+	index, _ := slices.BinarySearchFunc(w.waiters, r, func(a, b *lockRequest) int {
+		return cmp.Or(cmp.Compare(a.Priority, b.Priority), compareArrivals(a, b))
+	})
+	return index
+}
+
 func (w *waitList) removeWaiter(r *lockRequest) {
-	index, _ := slices.BinarySearchFunc(w.waiters, r, func(a, b *lockRequest) int { return cmp.Compare(a.arrivalNumber, b.arrivalNumber) })
-	w.waiters, w.waitingBytes = fifo.RemoveAt(w.waiters, index), w.waitingBytes-r.bytes
+	w.waiters, w.waitingBytes = fifo.RemoveAt(w.waiters, w.findIndex(r)), w.waitingBytes-r.bytes
 	if len(w.waiters) == 0 {
 		w.delay, w.servedCount, w.suspendedCount, w.isOverloaded = 0, 0, 0, false
 	}
@@ -105,8 +118,8 @@ func (w *waitList) exceedsWait(r *lockRequest, aheadCount int, marginCount, now 
 	return age+w.servingTime/time.Duration(w.servedCount)*time.Duration(aheadCount)-marginCount*(r.maxWait/marginDivisor) > r.maxWait
 }
 
-// measureDelay returns the requests that are not postponed, and whose clients are not suspended.
-func (w *waitList) measureDelay(now time.Duration) (active []*lockRequest) {
+// measureDelay returns the requests that are not postponed, and whose clients are not suspended. oldest has arrived first.
+func (w *waitList) measureDelay(now time.Duration) (active []*lockRequest, oldest *lockRequest) {
 	active = w.waiters
 	isPassed := func(r *lockRequest) bool { return r.isPostponed() || r.queue.session.grants.isSuspended(now) }
 	if slices.ContainsFunc(active, isPassed) {
@@ -114,22 +127,29 @@ func (w *waitList) measureDelay(now time.Duration) (active []*lockRequest) {
 	}
 	w.measuredAt, w.suspendedCount = now, len(w.waiters)-len(active)
 	if len(active) > 0 {
-		w.delay, w.servedCount = now-active[0].arrivedAt, w.grantCount-active[0].earlierGrantCount
-		w.servingTime = w.delay - (w.stalledTime + w.measureStall(now) - active[0].earlierStalledTime)
+		oldest = slices.MinFunc(active, compareArrivals)
+		w.delay, w.servedCount = now-oldest.arrivedAt, w.grantCount-oldest.earlierGrantCount
+		w.servingTime = w.delay - (w.stalledTime + w.measureStall(now) - oldest.earlierStalledTime)
 	}
 	w.isOverloaded = w.isOverloaded && len(active) > 0 && w.delay > active[len(active)-1].maxWait/measuredDelayDivisor
-	return active
+	return active, oldest
+}
+
+// projectDelay returns the delay, in seconds, after it has grown once more by the factor by which it has since oldest arrived.
+// Queues that share objects also share one rate, so one of them can get longer while no wait does.
+func (w *waitList) projectDelay(oldest *lockRequest) float64 {
+	return w.servingTime.Seconds() * w.delay.Seconds() / max(oldest.earlierDelay, time.Microsecond).Seconds()
 }
 
 // listLateRequests returns the requests that have expired, or that w is too long for.
 func (w *waitList) listLateRequests(now time.Duration) (late []*lockRequest) {
-	active, marginCount := w.measureDelay(now), time.Duration(1)
-	threshold := time.Duration(overloadMargins)
-	if len(active) > 0 && active[0].isExpired(now+active[0].maxWait/marginDivisor) { // expiries would cap the queue's length
+	active, oldest := w.measureDelay(now)
+	threshold, marginCount := time.Duration(overloadMargins), time.Duration(1)
+	if oldest != nil && oldest.isExpired(now+oldest.maxWait/marginDivisor) { // expiries would cap the queue's length
 		threshold = 0
 	}
 	for index := 0; index < len(active) && !w.isOverloaded; index++ {
-		if w.exceedsWait(active[index], index, threshold, now) {
+		if r := active[index]; w.exceedsWait(r, index, threshold, now) && (threshold == 0 || w.projectDelay(oldest) > r.maxWait.Seconds()) {
 			w.isOverloaded, marginCount = true, -1
 		}
 	}
@@ -154,7 +174,7 @@ func (ls *lockService) admitLockRequest(q *lockQueue, r *lockRequest) *wire.Fail
 		}
 	}
 	w := &q.statistics.waitList
-	isTooLong := w.isOverloaded && w.exceedsWait(r, len(w.waiters)-w.suspendedCount, -1, ls.process.Now)
+	isTooLong := w.isOverloaded && w.exceedsWait(r, w.findIndex(r)-w.suspendedCount, -1, ls.process.Now)
 	isFull := len(w.waiters) >= maxShareOfRest*(ls.limits.Requests-ls.lockRequestCount) ||
 		ls.lockRequestCount > 0 && w.waitingBytes > maxShareOfRest*(ls.limits.RequestBytes-ls.lockRequestBytes-r.bytes)
 	if !isTooLong && !isFull {

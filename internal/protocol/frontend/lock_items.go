@@ -121,12 +121,7 @@ func (ls *lockService) deferLock(lock *advisoryLock, isReady func() bool) bool {
 		return false
 	}
 	q.deferralCount++
-	ls.endLock(lock, nil)
-	ls.waitUntil(isReady, func() {
-		if q.pending == lock {
-			ls.startLock(q, 0)
-		}
-	})
+	ls.restartLockWhen(lock, isReady)
 	return true
 }
 

@@ -46,7 +46,7 @@ func (ls *lockService) resumeBatches(batch *affinity.Batch) {
 
 // isPausedByMoves reports whether lock, which has its first shard, has to wait for resumeBatches.
 func (ls *lockService) isPausedByMoves(lock *advisoryLock) bool {
-	return lock.usesCopies && !lock.isEnded && slices.ContainsFunc(ls.incomingMoves, func(moves *incomingMoves) bool {
+	return lock.usesCopies && slices.ContainsFunc(ls.incomingMoves, func(moves *incomingMoves) bool {
 		return moves.shard == lock.shards[0] && ls.process.Now < moves.startedAt+maxPendingTime
 	})
 }

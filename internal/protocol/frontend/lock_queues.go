@@ -62,7 +62,7 @@ type lockRequest struct {
 	queue              *lockQueue
 	// These are the counts of its waitList when it arrived.
 	arrivalNumber, earlierGrantCount int
-	earlierStalledTime               time.Duration
+	earlierStalledTime, earlierDelay time.Duration
 }
 
 func (r *lockRequest) getRunTime() time.Duration { return time.Duration(r.RunUs) * time.Microsecond }
@@ -119,8 +119,8 @@ func (ls *lockService) requestLock(s *session, request *wire.Request) {
 	if shard, _ := r.findShard(key); isShared && q.statistics.hasBacklog(ls.process.Now) && ls.leadsShard(shard) {
 		ls.prefetchReads(r, shard)
 	}
-	// The members of a failed batch keep their age at the leader.
-	if q.pending == nil || index == 0 && r.GrantCount > 0 && q.pending.members == nil {
+	// A redirected request, or a member of a failed batch, keeps its age at the leader.
+	if q.pending == nil || index == 0 && q.pending.members == nil {
 		ls.startLock(q, 0)
 	}
 }

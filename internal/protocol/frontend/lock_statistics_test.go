@@ -3,6 +3,8 @@ package frontend
 import (
 	"testing"
 	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
 func TestBacklogOutlastsQueueByBacklogWindow(t *testing.T) {
@@ -17,7 +19,7 @@ func TestBacklogOutlastsQueueByBacklogWindow(t *testing.T) {
 	}
 	for range minBacklogRequests {
 		requireBacklog(start, false)
-		statistics.addWaitingRequest(&lockRequest{}, start)
+		statistics.addWaitingRequest(&lockRequest{LockRequest: &wire.LockRequest{}}, start)
 	}
 	requireBacklog(start+2*backlogWindow, true)
 	statistics.waiters = nil

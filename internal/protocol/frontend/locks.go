@@ -72,6 +72,8 @@ type advisoryLock struct {
 	usesCopies bool
 	wasLeader  bool // of the first shard, when this front end asked for its part
 	isTimed    bool // see turnTimer
+	// outlivesRefusal is set if the client releases the lock after a refusal of its commit; see wire.Commit.ChecksUniquenessFirst.
+	outlivesRefusal bool
 }
 
 // startLock starts to acquire a lock for the requests of q, in place of any that is being acquired.
@@ -112,7 +114,11 @@ func (ls *lockService) startLock(q *lockQueue, restartCount int) {
 			lock.addItems(response.Items)
 			lock.usesCopies = q.statistics.hasBacklog(ls.process.Now) && ls.leadsShard(lock.shards[0])
 			ls.beginTurn(lock)
-			ls.waitUntil(func() bool { return !ls.isPausedByMoves(lock) }, func() { ls.chooseMembers(lock) })
+			if ls.isPausedByMoves(lock) { // the batch that the moves wait for may need these keys
+				ls.restartLockWhen(lock, func() bool { return !ls.isPausedByMoves(lock) })
+			} else {
+				ls.chooseMembers(lock)
+			}
 		}
 	})
 }
@@ -135,6 +141,9 @@ func (ls *lockService) startLockStep(lock *advisoryLock, calls []call, done func
 	}
 	ls.calls.startCalls(lock.queue.session, calls, false, func(response *wire.Response) {
 		if lock.isEnded {
+			if response.Failure == nil { // a call was repeated after the release, as at a change of leader
+				ls.releaseShards(lock, nil)
+			}
 			return
 		}
 		for _, redirect := range response.Redirects {
@@ -163,11 +172,18 @@ func (ls *lockService) restartLock(lock *advisoryLock, failure *wire.Failure) {
 	}
 }
 
+// restartLockWhen ends lock, and starts its successor once isReady returns true.
+func (ls *lockService) restartLockWhen(lock *advisoryLock, isReady func() bool) {
+	ls.endLock(lock, nil)
+	ls.waitUntil(isReady, func() {
+		if lock.queue.pending == lock {
+			ls.startLock(lock.queue, 0)
+		}
+	})
+}
+
 // chooseMembers follows the grant of the part of lock.oldest on the first shard.
 func (ls *lockService) chooseMembers(lock *advisoryLock) {
-	if lock.isEnded {
-		return
-	}
 	q, oldest := lock.queue, lock.oldest
 	if q.session.grants.isSuspended(ls.process.Now) {
 		ls.endLock(lock, nil)
@@ -348,6 +364,10 @@ func (ls *lockService) endLock(lock *advisoryLock, parts []*wire.Part) {
 		ls.lockRequestCount--
 		ls.lockRequestBytes -= lock.requestBytes
 	}
+	ls.releaseShards(lock, parts)
+}
+
+func (ls *lockService) releaseShards(lock *advisoryLock, parts []*wire.Part) {
 	for _, shard := range lock.shards {
 		if _, found := wire.FindPart(parts, shard); !found {
 			ls.calls.sendRelease(shard, lock.id, 0)
@@ -373,6 +393,7 @@ func (ls *lockService) extendLock(lock *advisoryLock) {
 
 // beginLockedRequest takes a request under lock.
 func (ls *lockService) beginLockedRequest(lock *advisoryLock, request *wire.Request) {
+	lock.outlivesRefusal = request.GetCommit().GetChecksUniquenessFirst()
 	switch commit := request.GetCommit(); {
 	case request.GetValidate() != nil:
 		ls.endLock(lock, request.GetValidate().Parts)
@@ -381,6 +402,18 @@ func (ls *lockService) beginLockedRequest(lock *advisoryLock, request *wire.Requ
 		ls.countTurn(lock, &ls.process.Counters.LockTurnReads)
 		ls.enterPhase(lock, &ls.process.Counters.LockTurnReadMicroseconds)
 		ls.recordLateReads(lock, request.GetRead())
+	}
+}
+
+// finishLockedRequest precedes the response to a request under lock. A refused commit may have sent no Prepare.
+func (ls *lockService) finishLockedRequest(lock *advisoryLock, isRefusedCommit bool) {
+	switch {
+	case isRefusedCommit && lock.isEnded:
+		ls.releaseShards(lock, nil)
+	case isRefusedCommit && !lock.outlivesRefusal:
+		ls.endLock(lock, nil)
+	default:
+		ls.renewLock(lock, lock.lease)
 	}
 }
 

@@ -74,6 +74,9 @@ func (al *advisoryLocker) isLockRequestWaiting(from uint32, message *wire.ShardR
 // evaluateLock answers a wire.ShardLock. r.holder has opened the objects of its reads, and then those of its keys.
 func (al *advisoryLocker) evaluateLock(r *request) {
 	message := r.message.Lock
+	if r.lock == nil && !al.enqueueLock(r) { // before any load, so that a release finds it
+		return
+	}
 	reads := message.Part.GetReads()
 	for i, o := range r.lockOwner.Entries {
 		if i < len(reads) && reads[i].Counter == "" {
@@ -90,7 +93,7 @@ func (al *advisoryLocker) evaluateLock(r *request) {
 		response.Redirects = al.objects.appendRedirect(response.Redirects, o, nil)
 	}
 	if len(response.Redirects) == 0 {
-		if r.lock == nil && !al.enqueueLock(r) || !al.acquireLock(r) {
+		if !al.acquireLock(r) {
 			return
 		}
 		if blocker := findUnreadableWriter(r.lockOwner.Entries, message); blocker != nil {

@@ -43,7 +43,7 @@ func (c *depotCluster) startClosedLoop(name string, workerCount int, duration ti
 func TestFailedMovesToALostShardDoNotBlockAHotObject(t *testing.T) {
 	t.Parallel()
 	const duration, maxP90 = 2 * time.Second, 200 * time.Millisecond
-	knownbug.ExpectFailure(t, checkAfterControl(t, func(movesObject bool) error {
+	err := checkAfterControl(t, func(movesObject bool) error {
 		c := startClusterWithThreeSeparateShards(t)
 		c.addLoadClients(20)
 		depot, lostKey, lostGroup := c.findKeyWithPrefix("depot", 0), c.findKeyWithPrefix("truck", 1), "group"
@@ -68,7 +68,10 @@ func TestFailedMovesToALostShardDoNotBlockAHotObject(t *testing.T) {
 			t.Fatalf("%d updates that need shard 1 committed, expected none", len(failing.latencies))
 		}
 		return checkLatencies(healthy, maxP90)
-	}))
+	})
+	if err != nil {
+		t.Error(err)
+	}
 }
 
 // checkLatencies returns an error if a transaction of result has failed, or if their p90 exceeds maxP90.

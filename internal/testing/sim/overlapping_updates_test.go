@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // Each update writes two of 32 objects, so at most 16 functions can run at once. 14 are offered.
@@ -54,10 +53,15 @@ func TestWorkersThatWaitHalfTheirTimeoutAreNotRefused(t *testing.T) {
 	}
 }
 
-// Every turn still comes well within the timeout. But in about one round in six, a queue mistakes a slow spell for an overload.
+// Every turn still comes within the timeout, if the four queues are served in the order of age.
 func TestWorkersThatWaitTwoThirdsOfTheirTimeoutAreNotRefused(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, runWorkersOnTwoOfFourObjects(t, 230, 100))
+	c := startDepotClusterWith(t, hotRoundTrip/4, 5, 8)
+	c.streamTimeout = time.Second
+	const workerCount, duration = 230, 2 * time.Minute
+	workers := c.startWorkers(workerCount, duration, c.newPairUpdates(4, 2*time.Millisecond))
+	c.advance(duration + c.streamTimeout)
+	c.expectCommits(workers, c.streamTimeout)
 }
 
 // runWorkersOnTwoOfFourObjects returns the last error of an update, after the first of roundCount rounds that has one.

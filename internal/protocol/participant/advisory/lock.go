@@ -3,6 +3,7 @@ package advisory
 import (
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/participant/readset"
 )
 
@@ -30,7 +31,7 @@ type Lock[W any] struct {
 	// RequestedAt is the cluster time of the request for Shared. It is the same on all shards.
 	RequestedAt uint64
 	// HasOtherLocks is set if the transaction holds or requests other exclusive locks. The request then goes
-	// ahead of those that hold none, and follows wait-die.
+	// ahead of those that hold none, within maxPassedAge, and follows wait-die.
 	HasOtherLocks bool
 	// IsSlow is set if the lock will last long. A request with MayYield is refused instead of waiting for such a lock.
 	IsSlow, MayYield bool
@@ -53,13 +54,21 @@ func (l *Lock[W]) IsGranted() bool { return l.isGranted }
 // IsRemoved reports whether the lock has been released or has expired.
 func (l *Lock[W]) IsRemoved() bool { return l.isRemoved }
 
+// A lock with HasOtherLocks keeps other keys idle while it waits, so it passes the requests that are older by up to
+// maxPassedAge. Without a limit, the queues of other keys would take the turns of a long one until its requests expire.
+const maxPassedAge = 4 * timeouts.Poll
+
 // isAheadOf is the order of a key's queue.
 func (l *Lock[W]) isAheadOf(other *Lock[W]) bool {
-	switch {
-	case l.isGranted != other.isGranted:
+	if l.isGranted != other.isGranted {
 		return l.isGranted
-	case l.HasOtherLocks != other.HasOtherLocks:
-		return l.HasOtherLocks
 	}
-	return l.isOlderThan(other.Owner)
+	return l.computeRank().isOlderThan(other.computeRank())
+}
+
+func (l *Lock[W]) computeRank() Owner {
+	if l.HasOtherLocks {
+		return l.Owner
+	}
+	return Owner{l.Transaction, l.Priority + uint64(maxPassedAge.Microseconds())}
 }

@@ -90,13 +90,11 @@ func (t *Table[W]) Add(lock *Lock[W]) {
 		index := sort.Search(len(q.locks), func(i int) bool { return lock.isAheadOf(q.locks[i]) })
 		q.locks = slices.Insert(q.locks, index, lock)
 		lock.queuedKeys = append(lock.queuedKeys, key)
-		if lock.HasOtherLocks {
-			t.wakeFront(q.locks[index+1:])
+		if rest := q.locks[index+1:]; len(rest) > 0 && rest[0].HasOtherLocks {
+			t.wakeFront(rest)
 		}
 	}
-	if lock.HasOtherLocks {
-		t.wakeReadWaiters(lock)
-	}
+	t.wakeReadWaiters(lock)
 }
 
 // wakeFront wakes the locks at the front of a queue whose status may have changed.
