@@ -15,6 +15,8 @@ const (
 	// twice that of most peers by recoveryMargin.
 	recoveryMargin  = outlierMargin / 4
 	meanScoreMemory = 700 * time.Millisecond
+	// After starvation, it lasts for starvedProbation after the server's stolen delay has last exceeded half of the limit.
+	starvedProbation = time.Minute
 )
 
 // Probation is how long another server must have been healthy before a leader returns shards to it. Their return only
@@ -51,8 +53,22 @@ func (p *Probation) RecordScore(now, elapsed, score, baselineScore time.Duration
 	excess := min(max(score-2*baselineScore, 0), outlierMargin)
 	p.meanExcess += (excess - p.meanExcess) * min(elapsed, meanScoreMemory) / meanScoreMemory
 	if !isDegraded && p.meanExcess > recoveryMargin {
-		p.extendedUntil = now + minRepeatedProbation
+		p.extendedUntil = max(p.extendedUntil, now+minRepeatedProbation)
 	}
+}
+
+// RecordStolenDelay is called like RecordScore. A host steals less from a server without work, and its contention comes and goes.
+// A starved server has compared itself with other peers than the caller's, so three quarters of the limit count as starvation.
+func (p *Probation) RecordStolenDelay(now, stolenDelay, baselineDelay time.Duration, isDegraded bool) {
+	limit := computeStarvationLimit(baselineDelay)
+	if isDegraded && stolenDelay > limit*3/4 || now < p.extendedUntil && stolenDelay > limit/2 {
+		p.extendedUntil = now + starvedProbation
+	}
+}
+
+// IsLong reports whether a running probation is longer than that after a first failure.
+func (p *Probation) IsLong(now time.Duration) bool {
+	return p.duration > timeouts.Settling || now < p.extendedUntil
 }
 
 // IsRunning reports whether the probation of a server that has been healthy for healthyDuration lasts at now.

@@ -35,7 +35,7 @@ func ComputeLoopTimes(awakeTime, oversleptTime, cpuTime time.Duration, coreCount
 func (t LoopTimes) IsBacklogged(elapsed time.Duration) bool { return t.Work > elapsed*3/4 }
 
 // Starvation detects a machine that keeps taking the CPU from the event loop, for too short a time to make the server slow.
-// The measure does not depend on the server's load, so it lasts when the server has handed its work over.
+// The measure needs no load, so it lasts when the server has handed its work over.
 type Starvation struct {
 	stolenDelay  time.Duration
 	starvedUntil time.Duration
@@ -51,13 +51,17 @@ func (s *Starvation) CompareWithPeers(now time.Duration, peerDelays []time.Durat
 	if len(peerDelays) == 0 {
 		return
 	}
-	limit := 2*FindMedian(peerDelays) + starvationMargin
+	limit := computeStarvationLimit(FindMedian(peerDelays))
 	if s.IsStarved(now) {
 		limit = limit * 2 / 3
 	}
 	if s.stolenDelay > limit {
 		s.starvedUntil = now + starvationMemory
 	}
+}
+
+func computeStarvationLimit(baselineDelay time.Duration) time.Duration {
+	return 2*baselineDelay + starvationMargin
 }
 
 // GetStolenDelay returns the mean time by which stolen time delays an input.

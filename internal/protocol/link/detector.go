@@ -25,8 +25,9 @@ type detector struct {
 	stolenDelay       time.Duration
 	syncLatency       time.Duration // of the server's log, as of its last ping
 
-	probation  health.Probation
-	wasHealthy bool // at changedAt
+	probation           health.Probation
+	wasHealthy          bool // at changedAt
+	hadFailedRepeatedly bool // at the last tick
 
 	// As of the last tick or batch. Failed lasts until the next batch.
 	level                            accrual.Level
@@ -231,7 +232,7 @@ func (t *Table) IsOnProbation(server uint32) bool {
 
 // HasFailedRepeatedly reports whether server is on a probation that is longer than that after a first failure.
 func (t *Table) HasFailedRepeatedly(server uint32) bool {
-	return t.get(server).probation.GetDuration() > timeouts.Settling && t.IsOnProbation(server)
+	return t.get(server).probation.IsLong(t.process.Now) && t.IsOnProbation(server)
 }
 
 // GetRoundTrip returns the smoothed round trip to server.

@@ -23,8 +23,8 @@ const (
 
 // Observer is told about changes of a link.
 type Observer interface {
-	// HandleLinkChange reports that IsAlive or IsDegraded changed or, if isReset, that messages in
-	// either direction may have been lost.
+	// HandleLinkChange reports that IsAlive, IsDegraded or HasFailedRepeatedly changed or, if isReset, that
+	// messages in either direction may have been lost.
 	HandleLinkChange(server uint32, isReset bool)
 }
 

@@ -63,8 +63,16 @@ func (t *Table) GetStolenDelay() time.Duration { return t.starvation.GetStolenDe
 // updateProbations follows updatePosition.
 func (t *Table) updateProbations(elapsed time.Duration) {
 	for _, l := range t.active {
-		if l.isReplicationPeer && l.server != t.process.Server && l.isAlive() && !l.isCatchingUp && (l.isDegraded || t.IsOnProbation(l.server)) {
+		if !l.isReplicationPeer || l.server == t.process.Server || !l.isAlive() {
+			continue
+		}
+		if !l.isCatchingUp && (l.isDegraded || t.IsOnProbation(l.server)) {
 			l.probation.RecordScore(t.process.Now, elapsed, l.healthScore, health.FindMedian(t.peerScores), l.isDegraded)
+			l.probation.RecordStolenDelay(t.process.Now, l.stolenDelay, health.FindMedian(t.peerStolenDelays), l.isDegraded)
+		}
+		if hasFailed := t.HasFailedRepeatedly(l.server) && !l.isDegraded; hasFailed != l.hadFailedRepeatedly {
+			l.hadFailedRepeatedly = hasFailed
+			t.observer.HandleLinkChange(l.server, false)
 		}
 	}
 }

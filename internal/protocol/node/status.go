@@ -167,7 +167,7 @@ func (n *Node) CaptureStatus() *wire.NodeStatus {
 		if n.links.IsSuspected(server.Id) {
 			status.SuspectedServers = append(status.SuspectedServers, server.Id)
 		}
-		if server.Id != state.Server && n.links.IsReplicationPeer(server.Id) && n.links.IsOnProbation(server.Id) {
+		if server.Id != state.Server && n.links.IsReplicationPeer(server.Id) && n.links.HasFailedRepeatedly(server.Id) {
 			status.ServersOnProbation = append(status.ServersOnProbation, server.Id)
 		}
 		if n.links.IsRelayed(server.Id) && n.links.GetStableDuration(server.Id) >= minReportedRelayDuration {

@@ -64,7 +64,7 @@ func (f *fanOut) recordMatch(m *member, now time.Duration) {
 // findPrimaryQuorum returns allMembers if the live and healthy ones are no quorum.
 func (r *Replica) findPrimaryQuorum() memberSet {
 	primary := memberSet(1)
-	for _, server := range r.getDesiredServers() {
+	for _, server := range r.listPreferredServers(true) {
 		if _, bit := r.proposer.findMember(server); r.executor.Links.IsAlive(server) && !r.executor.Links.IsDegraded(server) {
 			primary |= bit
 		}

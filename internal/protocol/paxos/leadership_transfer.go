@@ -1,11 +1,31 @@
 package paxos
 
 import (
+	"slices"
+
 	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
 )
 
 // A returning server takes its shards back gradually, because each leadership transfer interrupts its shard.
 const maxLeadershipTransfersPerTick = 1
+
+// listPreferredServers returns the desired servers without the others that have failed repeatedly. With isExhaustive, those come last.
+func (r *Replica) listPreferredServers(isExhaustive bool) []uint32 {
+	desired := r.getDesiredServers()
+	hasFailed := func(server uint32) bool {
+		return server != r.executor.Process.Server && r.executor.Links.HasFailedRepeatedly(server)
+	}
+	if !slices.ContainsFunc(desired, hasFailed) {
+		return desired
+	}
+	preferred := slices.DeleteFunc(slices.Clone(desired), hasFailed)
+	for _, server := range desired {
+		if isExhaustive && hasFailed(server) {
+			preferred = append(preferred, server)
+		}
+	}
+	return preferred
+}
 
 // considerLeadershipTransfer starts a leadership transfer if a better leader is ready, and reports whether one exists. Leadership
 // returns to a preferred server after its probation, and no sooner than timeouts.Settling after the election, unless the next
@@ -15,7 +35,7 @@ func (r *Replica) considerLeadershipTransfer() (hasBetterLeader bool) {
 	voters := r.log.getLastConfiguration().Voters
 	isUrgent := r.executor.Links.IsDegraded(r.executor.Process.Server) || findVoter(voters, r.executor.Process.Server) == nil && !r.isDesired()
 	isUrgent = isUrgent || r.IsDamaged(r.executor.Process.Server)
-	for _, server := range r.getDesiredServers() {
+	for _, server := range r.listPreferredServers(isUrgent) {
 		if server == r.executor.Process.Server {
 			if isUrgent {
 				continue

@@ -48,12 +48,12 @@ func TestServersThatLoseHalfOfTheirCPUHandTheirWorkOverOnce(t *testing.T) {
 	if count := int(c.sumCounter("elections") - earlierCount); count >= 2*shardCount {
 		t.Errorf("%d elections for the %d shards of the starved servers, expected about one for each", count, shardCount)
 	}
-	c.advance(time.Minute)
+	c.advance(90 * time.Second)
 	c.expectCommits(during, 200*time.Millisecond)
 	c.expectCommits(after, maxStall)
 	t.Logf("p99 %v during the handover, and %v afterwards", findPercentile(during.latencies, 99), findPercentile(after.latencies, 99))
 	if ledCount := starved[0].processes[0].node.CountLedShards(); ledCount == 0 {
-		t.Error("the server leads no shard a minute after its stalls, expected its own")
+		t.Error("the server leads no shard 90 s after its stalls, expected its own")
 	}
 }
 
@@ -83,5 +83,34 @@ func TestBacklogOfAServerStartsNoHandover(t *testing.T) {
 	startUpdates(duration)
 	if c.advance(duration); c.sumCounter("elections") > earlierCount {
 		t.Errorf("%d elections, expected none", c.sumCounter("elections")-earlierCount)
+	}
+}
+
+// The slow servers are three members of one replica set. Their neighbours must pass shards on also between the episodes.
+func TestServersWhoseStallsComeAndGoHandOverOnce(t *testing.T) {
+	t.Parallel()
+	const episodeCount, episodeTime, quietTime, maxLedCount = 3, 3 * time.Second, 25 * time.Second, 13
+	c := startPlacedCluster(t, 20, 170, 2*time.Millisecond)
+	c.config.faults, c.loadClients = []*faultKind{{needsController: true}}, []*client{c.addClient(0)}
+	c.startAdministration()
+	c.startStream("updates", 50, episodeCount*(episodeTime+quietTime), c.drawRewritesOn(1, func([]uint32) bool { return true }))
+	c.advance(2 * time.Second)
+	replicas := c.listReplicaServers(0)
+	var firstCount uint64
+	for episode := range episodeCount {
+		for _, index := range []int{0, 1, 3} {
+			c.stealHalfOfCPU(replicas[index], 20*time.Millisecond, episodeTime)
+		}
+		if c.advance(episodeTime + quietTime); episode == 0 {
+			firstCount = c.sumCounter("elections")
+		}
+		for p := range c.allProcesses {
+			if count := p.node.CountLedShards(); count > maxLedCount || count > 0 && p.server == replicas[0] {
+				t.Fatalf("server %d leads %d shards after episode %d, expected at most %d, and none if it has stalled", p.server.id, count, episode, maxLedCount)
+			}
+		}
+	}
+	if count := c.sumCounter("elections") - firstCount; count > 0 {
+		t.Errorf("%d elections after the first episode, expected none", count)
 	}
 }
