@@ -19,6 +19,9 @@ const maxCallRedirects = 3
 // commits on one more shard, instead of taking one more round trip.
 const highLatencyRoundTrip = 10 * time.Millisecond
 
+// A server's queue is full for seconds, and a call may run once before it is refused.
+var refusedCallBackoff = backoff{wire.MaxCallTime / 2, 2 * wire.MaxCallTime}
+
 // functionCall is the state of Engine.Call.
 type functionCall struct {
 	requester
@@ -28,6 +31,7 @@ type functionCall struct {
 	hasForgottenLocations bool
 	// queueDeadline is the end of the maximum queue delay, if that is longer than a server accepts. Otherwise it is 0.
 	queueDeadline time.Duration
+	refusalCount  int // before queueDeadline
 }
 
 // Call runs the deployed function name at the leader of the shard of key, and returns its result. The error
@@ -136,21 +140,32 @@ func (c *functionCall) handleCallFailure(request *wire.CallRequest, failure *wir
 		request.Shard = failure.Redirects[0].Shard
 	case failure.UnavailableShard != nil && *failure.UnavailableShard == request.Shard && request.Shard != directory && !c.hasForgottenLocations:
 		request.Shard, c.hasForgottenLocations = directory, true // the key may have left the unavailable shard
-	case failure.IsSaturated && c.engine.runtime.GetMonotonicTime() < c.queueDeadline: // it waits here for the rest
-		defer c.trace.setPhase(c.trace.enterPhase(phaseQueue))
-		if request.MaxQueueDelayMs != 0 {
-			request.MaxQueueDelayMs = convertQueueDelay(max(c.queueDeadline-c.engine.runtime.GetMonotonicTime()-fullQueueBackoff.limit, time.Millisecond))
-		}
-		return c.engine.backOff(c.ctx, fullQueueBackoff, 0)
 	case failure.Code == wire.Code_CODE_STALE, failure.Code == wire.Code_CODE_LOCKED:
 		defer c.trace.setPhase(c.trace.enterPhase(phaseRetry))
 		return c.backOffAfterLock()
 	default:
 		defer c.trace.setPhase(c.trace.enterPhase(phaseRetry))
-		return c.handleServerFailure(failure, sentAt, func(uint32) bool { return false })
+		err := c.handleServerFailure(failure, sentAt, func(uint32) bool { return false })
+		if errors.Is(err, ErrOverloaded) && c.engine.runtime.GetMonotonicTime() < c.queueDeadline {
+			return c.waitInClient(request)
+		}
+		return err
 	}
 	c.storeKeyShard(request.Key, request.Shard)
 	return nil
+}
+
+// waitInClient precedes the repetition of a refused call that may wait for longer than a server lets it.
+func (c *functionCall) waitInClient(request *wire.CallRequest) error {
+	c.trace.setPhase(phaseQueue)
+	runtime := c.engine.runtime
+	delay := refusedCallBackoff.drawDelay(runtime.DrawRandom(), c.refusalCount)
+	c.refusalCount++
+	err := runtime.Sleep(c.ctx, min(delay, c.queueDeadline-runtime.GetMonotonicTime()), nil)
+	if request.MaxQueueDelayMs != 0 {
+		request.MaxQueueDelayMs = convertQueueDelay(max(c.queueDeadline-runtime.GetMonotonicTime(), time.Millisecond))
+	}
+	return err
 }
 
 func (c *functionCall) storeKeyShard(key string, shard uint32) {

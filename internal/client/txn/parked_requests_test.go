@@ -43,5 +43,5 @@ func TestRefusalsToWaitForALeaderCountAsAnOutage(t *testing.T) {
 	state := nodestate.NewState(1, 1, &wire.Layout{})
 	routes := route.NewTable(state, link.NewTable(state, nil))
 	routes.MaxParkedCount = 0
-	knownbug.ExpectFailure(t, checkView(routes.Park(new(route.Parking))))
+	knownbug.ExpectFailure(t, checkView(routes.Park(new(route.Parking), 0)))
 }

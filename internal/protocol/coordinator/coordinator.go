@@ -133,7 +133,7 @@ func (t *Table) computeDiskTimeoutExtension() time.Duration {
 // sendPrepares sends each shard its one Prepare (S3), or waits until every shard has a leader.
 func (t *Table) sendPrepares(r *row) {
 	if failure, isRoutable := t.routeParticipants(r); !isRoutable {
-		if failure = cmp.Or(failure, t.routes.Park(&r.parking)); failure != nil {
+		if failure = cmp.Or(failure, t.routes.Park(&r.parking, r.commit.SizeVT())); failure != nil {
 			t.remove(r)
 			r.respond(&wire.Response{Failure: failure})
 		}

@@ -135,7 +135,7 @@ func (ct *callTable) sendCall(c *call) {
 		ct.links.SendShardRequest(c.server, &c.request)
 		return
 	}
-	if failure := cmp.Or(ct.routes.CheckAvailability(shard), ct.routes.Park(&c.parking)); failure != nil {
+	if failure := cmp.Or(ct.routes.CheckAvailability(shard), ct.routes.Park(&c.parking, c.request.SizeVT())); failure != nil {
 		ct.finishCall(c, &wire.ShardResponse{Failure: failure})
 	}
 }

@@ -42,6 +42,7 @@ type pendingCommit struct {
 	sample      *affinity.Sample
 	plannedPuts plannedPuts
 	indexed     indexedCommit
+	parking     route.Parking
 	lock        *advisoryLock // or nil
 	writer      *copyWriter   // or nil
 }
@@ -95,6 +96,13 @@ func (cs *commitService) startCommit(op *operation, commit *wire.Commit, plan re
 		cs.coordinator.Commit(commit, server, op.finishCommit)
 		return
 	}
+	// The coordinator parks the commit, but it is in this server's budget.
+	if slices.ContainsFunc(commit.Parts, func(part *wire.Part) bool { return cs.routes.FindLeader(part.Shard) == 0 }) {
+		if failure := cs.routes.Park(&pending.parking, op.bytes); failure != nil {
+			cs.finishCommit(op, &wire.Response{Failure: failure})
+			return
+		}
+	}
 	cs.process.Counters.CommitsForwarded++
 	commit.Members, commit.Annotation = nil, "" // the parts have them
 	forwarded := &wire.ForwardedCommit{Id: cs.forwards.startForward(server, coordinator.MaxTimeoutExtension, op.finishCommit), Commit: commit}
@@ -108,6 +116,7 @@ func (cs *commitService) startCommit(op *operation, commit *wire.Commit, plan re
 // finishCommit takes a coordinator's response, of which it keeps only the failure.
 func (cs *commitService) finishCommit(op *operation, outcome *wire.Response) {
 	pending, response := &op.commit, &op.group.response
+	cs.routes.Unpark(&pending.parking)
 	if outcome.Failure == nil {
 		cs.locks.countTurn(pending.lock, &cs.process.Counters.LockTurnCommits)
 	} else {

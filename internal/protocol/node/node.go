@@ -80,7 +80,7 @@ func New(config Config, env Environment) (*Node, error) {
 		return nil, err
 	}
 	n.routes = route.NewTable(state, n.links)
-	n.routes.MaxParkedCount = limits.Requests / 2
+	n.routes.MaxParkedCount, n.routes.MaxParkedBytes = limits.Requests/2, limits.RequestBytes/2
 	n.paxos = paxos.NewHost(n.executors, (*replicaOwner)(n), paxos.Limits{LogBytes: limits.LogBytes, UnsyncedLogBytes: limits.UnsyncedLogBytes})
 	n.commits = coordinator.NewTable(state, n.links, n.routes, watermarks)
 	n.commits.MaxListedParticipants = limits.MaxListedParticipants

@@ -31,9 +31,9 @@ type entry struct {
 
 // Table has a route for each shard.
 type Table struct {
-	// MaxParkedCount limits the requests that wait for a leader.
-	MaxParkedCount int
-	parkedCount    int
+	// MaxParkedCount and MaxParkedBytes limit the requests that wait for a leader.
+	MaxParkedCount, MaxParkedBytes int
+	parkedCount, parkedBytes       int
 
 	process    *nodestate.State
 	links      *link.Table

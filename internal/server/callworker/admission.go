@@ -2,7 +2,6 @@ package callworker
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -10,7 +9,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/fifo"
 	"github.com/dalmoor-freight/qgraph/internal/base/queuedelay"
 	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
-	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
 const (
@@ -21,7 +20,10 @@ const (
 	commitTimeDivisor = 3
 )
 
-var errNotAdmitted = fmt.Errorf("%w: the server receives more calls than the cluster completes", txn.ErrOverloaded)
+// notAdmitted is built once, because an overloaded server refuses more calls than it runs.
+var notAdmitted = &wire.Failure{
+	Code: wire.Code_CODE_OVERLOADED, IsSaturated: true, Message: "the server receives more calls than the cluster completes",
+}
 
 // admission runs as many calls at once as its concurrencyLimit allows. The others wait in a queue, under the rule of package
 // queuedelay. The grants to clients do not apply: all calls would share one, and bear the reduction that others cause.
@@ -63,7 +65,7 @@ func (a *admission) admitCall(c *call, now time.Duration) {
 		a.mutex.Unlock()
 	default:
 		a.mutex.Unlock()
-		a.worker.refuseCall(c, errNotAdmitted)
+		c.reply(&wire.Response{Failure: notAdmitted})
 	}
 }
 
@@ -127,7 +129,7 @@ func (a *admission) runTicker(ctx context.Context) {
 		var expired []*call
 		expired, hasWaiters = a.advance(a.worker.runtime.GetMonotonicTime())
 		for _, c := range expired {
-			a.worker.refuseCall(c, errNotAdmitted)
+			c.reply(&wire.Response{Failure: notAdmitted})
 		}
 	}
 }
@@ -151,14 +153,4 @@ func (a *admission) advance(now time.Duration) (expired []*call, hasWaiters bool
 	})
 	a.hasTicker = len(a.waiters) > 0
 	return expired, a.hasTicker
-}
-
-// refuseCall answers c, which no attempt carries.
-func (w *Worker) refuseCall(c *call, err error) {
-	c.isShed = true
-	w.finishCall(c, err)
-}
-
-func newQueueDelayError(c *call) error {
-	return fmt.Errorf("%w: too many calls wait for the objects of key %.100q to start this one in time", txn.ErrOverloaded, c.request.Key)
 }

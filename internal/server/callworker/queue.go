@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/sequencer"
 )
 
@@ -95,7 +97,8 @@ func (q *queue) Finish(t *sequencer.Transaction, outcome sequencer.Outcome) {
 	case sequencer.InDoubt:
 		w.finishCall(c, errInDoubt)
 	case sequencer.Overloaded:
-		w.refuseCall(c, newQueueDelayError(c))
+		c.isShed = true
+		w.finishCall(c, fmt.Errorf("%w: too many calls wait for the objects of key %.100q to start this one in time", txn.ErrOverloaded, c.request.Key))
 	case sequencer.Detached:
 		w.startTask(func(ctx context.Context) { w.runTransaction(ctx, c, nil) })
 	}

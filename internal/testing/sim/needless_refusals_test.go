@@ -9,7 +9,6 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/queuedelay"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 	"github.com/dalmoor-freight/qgraph/internal/testing/mixedload"
 )
 
@@ -49,7 +48,7 @@ func TestBurstOfCallsThatFitsItsTimeoutIsNotRefused(t *testing.T) {
 func TestLargeCommitsForALostShardCauseNoRefusalOnAHealthyShard(t *testing.T) {
 	t.Parallel()
 	const duration = 2 * time.Second
-	knownbug.ExpectFailure(t, checkAfterControl(t, func(isLarge bool) error {
+	if err := checkAfterControl(t, func(isLarge bool) error {
 		c := startClusterWithSeparateShards(t, func(c *config) { c.limits.RequestBytes = 16 << 20 })
 		c.addLoadClients(2)
 		value := make([]byte, 100)
@@ -64,5 +63,7 @@ func TestLargeCommitsForALostShardCauseNoRefusalOnAHealthyShard(t *testing.T) {
 		})
 		c.advance(duration + hotTimeout)
 		return checkLatencies(healthy, 100*time.Millisecond)
-	}))
+	}); err != nil {
+		t.Error(err)
+	}
 }
