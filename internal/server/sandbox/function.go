@@ -94,5 +94,7 @@ func (f *Function) waitForSlot(ctx context.Context, tx *txn.Tx, slots *slotQueue
 	}
 	releaseIfSlow()
 	defer time.AfterFunc(heavyTime, releaseIfSlow).Stop() // the runs ahead may only just have started
-	return slots.acquireSlot(ctx, tx)
+	// A run that expires in the queue of the heavy runs has wasted heavyTime, and in an overload all would. So it keeps twice
+	// the current delay for that queue.
+	return slots.acquireSlot(ctx, tx, 2*f.heavySlots[heavyTimeLevel].measureDelay())
 }

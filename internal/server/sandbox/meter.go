@@ -122,7 +122,7 @@ func (m *meter) ChargeCopy(byteCount int) error {
 func (m *meter) acquireHeavySlots(level int) error {
 	for ; m.heavySlotCount <= level && m.heavySlots != nil; m.heavySlotCount++ {
 		m.markSlow()
-		if err := m.heavySlots[m.heavySlotCount].acquireSlot(m.ctx, m.tx); err != nil {
+		if err := m.heavySlots[m.heavySlotCount].acquireSlot(m.ctx, m.tx, 0); err != nil {
 			return err
 		}
 	}

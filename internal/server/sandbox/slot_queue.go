@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"container/list"
 	"context"
 	"fmt"
 	"sync"
@@ -18,25 +19,27 @@ var errNoSlot = fmt.Errorf("%w: the function receives more calls than the server
 type slotQueue struct {
 	*semaphore.Weighted
 
-	mutex       sync.Mutex
-	limiter     queuedelay.Limiter
-	waiterCount int
+	mutex        sync.Mutex
+	limiter      queuedelay.Limiter
+	arrivalTimes list.List // of the waiters, as time.Duration
 }
 
 func newSlotQueue(slotCount int64) *slotQueue {
 	return &slotQueue{Weighted: semaphore.NewWeighted(slotCount)}
 }
 
-// acquireSlot fails with errNoSlot if the run of tx cannot get a slot within its maximum queue delay.
-func (q *slotQueue) acquireSlot(ctx context.Context, tx *txn.Tx) error {
+// acquireSlot fails with errNoSlot if the run of tx cannot get a slot within its maximum queue delay, less the laterDelay that
+// it expects in further queues.
+func (q *slotQueue) acquireSlot(ctx context.Context, tx *txn.Tx, laterDelay time.Duration) error {
 	if q.TryAcquire(1) {
 		return nil
 	}
 	queuedAt, maxDelay := time.Since(processStart), txn.GetMaxRunDelay(tx)
-	if !q.addWaiter(queuedAt, maxDelay) {
+	waiter := q.addWaiter(queuedAt, maxDelay, laterDelay)
+	if waiter == nil {
 		return errNoSlot
 	}
-	limited, cancel := context.WithTimeout(ctx, maxDelay)
+	limited, cancel := context.WithTimeout(ctx, maxDelay-laterDelay)
 	defer cancel()
 	err := q.Acquire(limited, 1)
 	now := time.Since(processStart)
@@ -44,21 +47,32 @@ func (q *slotQueue) acquireSlot(ctx context.Context, tx *txn.Tx) error {
 
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	switch q.waiterCount--; {
+	switch q.arrivalTimes.Remove(waiter); {
 	case err == nil:
-		q.limiter.RecordStart(now, now-queuedAt)
+		q.limiter.RecordStart(now, now-queuedAt+laterDelay)
 	case ctx.Err() == nil:
-		q.limiter.RecordExpiry(now, maxDelay, q.waiterCount)
+		q.limiter.RecordExpiry(now, maxDelay, q.arrivalTimes.Len())
 		return errNoSlot
 	}
 	return err
 }
 
-func (q *slotQueue) addWaiter(now, maxDelay time.Duration) (isAdmitted bool) {
+// addWaiter returns nil if the arrival is refused.
+func (q *slotQueue) addWaiter(now, maxDelay, laterDelay time.Duration) *list.Element {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if isAdmitted = q.limiter.Admit(now, maxDelay, 0, q.waiterCount); isAdmitted {
-		q.waiterCount++
+	if !q.limiter.Admit(now, maxDelay, laterDelay, q.arrivalTimes.Len()) {
+		return nil
 	}
-	return isAdmitted
+	return q.arrivalTimes.PushBack(now)
+}
+
+// measureDelay returns the age of the oldest waiter, or 0.
+func (q *slotQueue) measureDelay() time.Duration {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if oldest := q.arrivalTimes.Front(); oldest != nil {
+		return time.Since(processStart) - oldest.Value.(time.Duration)
+	}
+	return 0
 }

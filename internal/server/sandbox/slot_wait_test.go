@@ -85,14 +85,20 @@ func startWorker(t *testing.T, function *Function) (*emptyServer, *callworker.Wo
 	return server, worker
 }
 
-// callBehindOtherRuns passes request to a callworker.Worker, whose function has no free run slot for busyTime.
-func callBehindOtherRuns(t *testing.T, request *wire.CallRequest, busyTime time.Duration) (failure *wire.Failure, latency time.Duration) {
+// callBehindOtherRuns passes request to a callworker.Worker, whose function has no free run slot for busyTime. Runs have
+// waited for a heavy slot for heavyDelays.
+func callBehindOtherRuns(
+	t *testing.T, request *wire.CallRequest, busyTime time.Duration, heavyDelays ...time.Duration,
+) (failure *wire.Failure, latency time.Duration) {
 	module, err := loadSampleModule()
 	requireNoError(t, err)
 	bubble.Run(t, func(t *testing.T) {
 		function, slotCount := newFunction(module, "add"), int64(0)
 		for function.runSlots.TryAcquire(1) {
 			slotCount++
+		}
+		for _, delay := range heavyDelays {
+			function.heavySlots[heavyTimeLevel].addWaiter(time.Since(processStart)-delay, time.Hour, 0)
 		}
 		defer time.AfterFunc(busyTime, func() { function.runSlots.Release(slotCount) }).Stop()
 		server, worker := startWorker(t, function)
@@ -110,6 +116,18 @@ func TestCallThatWaitsForARunSlotIsRefusedWithinItsQueueDelay(t *testing.T) {
 	}
 	if failure, latency := callBehindOtherRuns(t, request, time.Minute); failure.GetCode() != wire.Code_CODE_OVERLOADED || latency > time.Second {
 		t.Errorf("the call got %v after %v, expected CODE_OVERLOADED after %v", failure, latency, request.GetMaxQueueDelay())
+	}
+}
+
+// It would compute until it is heavy, and then expire.
+func TestCallThatCannotPassTheQueueOfHeavyRunsIsRefusedBeforeItRuns(t *testing.T) {
+	request := &wire.CallRequest{Name: "add", Key: "{tag}", TimeoutMs: 3000}
+	if failure, _ := callBehindOtherRuns(t, request, time.Second, 100*time.Millisecond); failure != nil {
+		t.Fatalf("a call behind a short queue got %v, expected its result", failure)
+	}
+	failure, latency := callBehindOtherRuns(t, request, time.Second, 1500*time.Millisecond)
+	if failure.GetCode() != wire.Code_CODE_OVERLOADED || !failure.IsSaturated || latency > 0 {
+		t.Errorf("the call got %v after %v, expected CODE_OVERLOADED from a saturated server at once", failure, latency)
 	}
 }
 
