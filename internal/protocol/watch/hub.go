@@ -58,12 +58,13 @@ type HubConfig struct {
 // them with ordinary reads.
 type Hub struct {
 	HubConfig
-	clients      map[uint32]map[uint64]*watcher
-	watchers     []*watcher // the open ones
-	targetBytes  int
-	versionBytes int
-	backlogBytes int
-	dueChanges   []*change // reused by takeChanges
+	clients              map[uint32]map[uint64]*watcher
+	watchers             []*watcher // the open ones
+	targetBytes          int
+	versionBytes         int
+	backlogBytes         int
+	compactedChangeCount int       // since the last tick
+	dueChanges           []*change // reused by takeLastChanges
 
 	shards       []subscribedShard
 	keys         map[string]*watchedKey
@@ -193,6 +194,7 @@ func (h *Hub) CloseClient(client uint32) {
 func (h *Hub) Tick() {
 	h.finishTick()
 	h.expireLoads()
+	h.compactedChangeCount = 0
 	h.queries.requestedCount, h.spentTargetCount = 0, max(h.spentTargetCount-targetsPerTick, 0)
 	h.tickUnsubscriptions()
 	if len(h.watchers)+len(h.upstreams)+len(h.scheduled)+len(h.queuedWatchers)+len(h.pendingListings) == 0 {

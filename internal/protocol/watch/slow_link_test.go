@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 const (
@@ -82,5 +81,29 @@ func TestWatchOnALinkSlowerThanItsChangesGetsConsistentFrames(t *testing.T) {
 	if err := checkFrames(3); err != nil {
 		t.Fatalf("the control failed: %v", err)
 	}
-	knownbug.ExpectFailure(t, checkFrames(15))
+	if err := checkFrames(15); err != nil {
+		t.Error(err)
+	}
+}
+
+// Key a changes before and after b. Its first change is omitted, and then a lock moves the frontier back between the two.
+func TestNoSnapshotAmongTheChangesThatACompactionHasOmitted(t *testing.T) {
+	h := startWatches(t)
+	w, firstTime := h.clients[1][1], h.getTime()
+	h.CloseWatch(2, 2)
+	w.position += wire.WatchWindow
+	h.publish("a", "first", firstTime, 0)
+	h.publish("b", "second", firstTime+1, 0)
+	h.publish("a", "third", firstTime+3, 0)
+	h.expectFrames(t, "")
+	h.compactBacklog(w)
+	h.locks = map[string]uint64{"b": firstTime + 2}
+	h.expectFrames(t, "")
+	h.HandleRequest(1, &wire.WatchRequest{Id: 1, Position: w.position})
+	h.expectFrames(t, "1:b=second")
+	h.locks = nil
+	h.expectFrames(t, "1:a=third 1:consistent")
+	if h.backlogBytes != 0 {
+		t.Errorf("the backlogs have %d bytes, expected none", h.backlogBytes)
+	}
 }

@@ -12,10 +12,12 @@ import (
 )
 
 const (
-	// A watcher's backlog is dropped, and its client reloads, past maxBacklogBytes, or past
-	// maxBlockedBacklogBytes while the client is not consuming frames.
-	maxBacklogBytes        = 16 << 20
-	maxBlockedBacklogBytes = 1 << 20
+	// A watcher's backlog is dropped, and its client reloads, past maxBacklogBytes. While the client is not consuming
+	// frames, it is compacted past minCompactedBytes, and again whenever it has doubled.
+	maxBacklogBytes   = 16 << 20
+	minCompactedBytes = 256 << 10
+	// No compaction starts once those since the last tick have visited maxCompactedChanges.
+	maxCompactedChanges = 8192
 	// A watch is stalled once its frontier has been over maxFrontierLag behind for stallTimeout.
 	maxFrontierLag = time.Second
 	stallTimeout   = 1500 * time.Millisecond
@@ -49,8 +51,9 @@ type watcher struct {
 	interval      time.Duration
 	cursor        *queryCursor // set for a live query, which has no parts, backlog or loads here
 
-	backlog      []*change // in order of arrival, which for one key is the order of versions
-	backlogBytes int
+	backlog        []*change // in order of arrival, which for one key is the order of versions
+	backlogBytes   int
+	compactedBytes int // backlogBytes after the last compaction; 0 once changes have been taken or dropped
 	// low watermark is the highest commit time that the client may have seen. Its copies are a snapshot once
 	// it has all changes below a higher time.
 	lowWatermark uint64
@@ -112,16 +115,41 @@ func (w *watcher) takeChange(h *Hub, c *change) {
 		return
 	}
 	h.RecordLeader(w.client, c.leader)
-	if c.referenceCount++; c.referenceCount == 1 {
-		h.backlogBytes += c.size
+	h.appendChange(w, c)
+	if w.isBlocked() && w.backlogBytes > max(minCompactedBytes, 2*w.compactedBytes) && h.compactedChangeCount < maxCompactedChanges {
+		h.compactBacklog(w)
 	}
-	w.backlog, w.backlogBytes = append(w.backlog, c), w.backlogBytes+c.size
-	if w.backlogBytes > maxBacklogBytes || (w.isBlocked() && w.backlogBytes > maxBlockedBacklogBytes) {
+	if w.backlogBytes > maxBacklogBytes {
 		h.dropBacklog(w)
 	}
 	if w.awaitedShard == nil || w.needsFullReload { // a change does not advance the frontier
 		h.wake(w)
 	}
+}
+
+func (h *Hub) appendChange(w *watcher, c *change) {
+	if c.referenceCount++; c.referenceCount == 1 {
+		h.backlogBytes += c.size
+	}
+	w.backlog, w.backlogBytes = append(w.backlog, c), w.backlogBytes+c.size
+}
+
+// compactBacklog keeps only the last change of each key below the frontier, as a frame would. That raises the low watermark,
+// so no cut is shown among the omitted changes.
+func (h *Hub) compactBacklog(w *watcher) {
+	h.compactedChangeCount += len(w.backlog)
+	frontier, _, _ := h.findFrontier(w)
+	lastChanges := h.takeLastChanges(w, frontier)
+	laterChanges := w.backlog
+	w.backlog = nil
+	for _, c := range lastChanges {
+		if item := c.getDetachedItem(); item != c.Item { // it may stay for long, and must not pin a network buffer
+			c = &change{WatchChange: &wire.WatchChange{Item: item, Time: c.Time}, directory: c.directory, size: c.size, detachedItem: item}
+		}
+		h.appendChange(w, c)
+	}
+	clear(lastChanges)
+	w.backlog, w.compactedBytes = append(w.backlog, laterChanges...), w.backlogBytes
 }
 
 func (w *watcher) missChanges(h *Hub, t target) {
@@ -133,6 +161,7 @@ func (w *watcher) missChanges(h *Hub, t target) {
 
 // removeChanges removes the changes for which isRemoved returns true from w's backlog.
 func (h *Hub) removeChanges(w *watcher, isRemoved func(*change) bool) {
+	w.compactedBytes = 0
 	w.backlog = slices.DeleteFunc(w.backlog, func(c *change) bool {
 		if !isRemoved(c) {
 			return false
@@ -324,9 +353,9 @@ func (h *Hub) requestReload(w *watcher) {
 	w.reloadPosition, w.isLoaded, w.needsFullReload = w.position, false, false
 }
 
-// takeChanges removes the changes below frontier from w's backlog, and returns the last of each key.
-// The times of one key never decrease (H2), so no earlier change of such a key stays behind.
-func (h *Hub) takeChanges(w *watcher, frontier uint64) (items []*wire.Item, size int) {
+// takeLastChanges removes the changes below frontier from w's backlog, and returns the last of each key, in a slice
+// that the caller must clear. The times of one key never decrease (H2), so no earlier change of such a key stays behind.
+func (h *Hub) takeLastChanges(w *watcher, frontier uint64) []*change {
 	due := h.dueChanges[:0]
 	h.removeChanges(w, func(c *change) bool {
 		if c.Time < frontier {
@@ -335,14 +364,25 @@ func (h *Hub) takeChanges(w *watcher, frontier uint64) (items []*wire.Item, size
 		return c.Time < frontier
 	})
 	slices.SortStableFunc(due, func(a, b *change) int { return strings.Compare(a.Item.Key, b.Item.Key) })
-	items = make([]*wire.Item, 0, len(due))
+	lastChanges := due[:0]
 	for i, c := range due {
 		if i+1 == len(due) || due[i+1].Item.Key != c.Item.Key {
-			items, size = append(items, c.Item), size+c.size
+			lastChanges = append(lastChanges, c)
 		}
 	}
-	clear(due)
+	clear(due[len(lastChanges):])
 	h.dueChanges = due
+	return lastChanges
+}
+
+// takeChanges returns the items of takeLastChanges.
+func (h *Hub) takeChanges(w *watcher, frontier uint64) (items []*wire.Item, size int) {
+	lastChanges := h.takeLastChanges(w, frontier)
+	items = make([]*wire.Item, len(lastChanges))
+	for i, c := range lastChanges {
+		items[i], size = c.Item, size+c.size
+	}
+	clear(lastChanges)
 	return items, size
 }
 
