@@ -114,3 +114,21 @@ func TestServersWhoseStallsComeAndGoHandOverOnce(t *testing.T) {
 		t.Errorf("%d elections after the first episode, expected none", count)
 	}
 }
+
+func TestShardReturnsToItsSecondChoiceWhileTheFirstIsOnProbation(t *testing.T) {
+	t.Parallel()
+	const shard, probationDelay = 1, 25 * time.Second
+	c := startPlacedCluster(t, 7, 7, 2*time.Millisecond)
+	c.loadClients = []*client{c.addClient(0)}
+	c.startStream("updates", 50, probationDelay, c.drawRewritesOn(1, func([]uint32) bool { return true }))
+	replicas := c.listReplicaServers(shard)
+	c.stealHalfOfCPU(replicas[0], 20*time.Millisecond, 3*time.Second)
+	c.advance(probationDelay)
+	second := replicas[1].processes[0]
+	for _, isDegraded := range []bool{true, false} {
+		second.handleInput(localSource, func() { second.node.SetDegraded(isDegraded) })
+		if c.advance(2 * time.Second); (c.findLeader(shard) == second) == isDegraded || c.findLeader(shard).server == replicas[0] {
+			t.Errorf("%v leads the shard with the replicas %v while isDegraded is %t for the second", c.findLeader(shard), c.layout.Shards[shard].Servers, isDegraded)
+		}
+	}
+}
