@@ -15,7 +15,7 @@ A model-run test found it.
 
 ## Leaders
 
-A server is *unfit* while it does not answer, is degraded, or is on probation at more than F peers, and the controller follows a change of that after 5 s. An unfit server stays the first choice of its shards, so they return
+A server is *unfit* while it does not answer, is degraded, or is on a long probation at more than F peers, and the controller follows a change of that after 5 s. An unfit server stays the first choice of its shards, so they return
 without a plan. A substitute that leads 25% more than the mean passes shards on, along the shortest chains, until it is within 10%. Leaders are balanced by load meanwhile; replicas are not, because a copy is costly and the measurements
 were once the suspected cause of [needless ones](balancing-by-load.md#what-failed).
 

@@ -68,6 +68,8 @@ So a probation now lasts while the server's mean score exceeds twice its peers' 
 
 ## What remains
 
+[Shorter stalls, and a server's own backlog](starvation-by-the-host.md), were handled later.
+
 One run of fddb71b4, on hosts that lost somewhat less time, had 54 elections in 30 s of plain code, and 36 in 25 s of calls. The goal of none is missed.
 
 | cause | elections | what the logs show |

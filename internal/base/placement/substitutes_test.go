@@ -19,7 +19,7 @@ func listActingLeaders(layout *wire.Layout, cluster Cluster) (leaders []uint32) 
 // A tenth of the servers are unfit, and one of them changes in each round.
 func TestLeadersStayEvenWithFewTransfersWhileTheUnfitServersChange(t *testing.T) {
 	const serverCount, shardCount, roundCount, maxLedCount = 120, 1024, 100, 13 // the mean is 9.5
-	const maxTransferCount = roundCount * shardCount / serverCount // half of those that the unfit servers cause themselves
+	const maxTransferCount = roundCount * shardCount / serverCount              // half of those that the unfit servers cause themselves
 	random, layout := rand.New(rand.NewPCG(1, 1)), newTestLayout(t, serverCount, 0, shardCount, 2)
 	var unfit []uint32
 	transferCount, highestCount := 0, 0

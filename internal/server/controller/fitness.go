@@ -17,8 +17,9 @@ type fitnessTracker struct {
 	differsSince map[uint32]time.Time // of the servers whose last observation contradicts isUnfit
 }
 
-// updateFitness returns the unfit servers: those that do not answer, are degraded, or are on probation at more than F peers.
-// Fewer peers may have had a fault themselves. The first observation counts at once, or a new controller would undo the last one's plan.
+// updateFitness returns the unfit servers: those that do not answer, are degraded, or are on a long probation at more than F peers.
+// Fewer peers may have had a fault themselves. The first observation counts at once, or a new controller would undo the
+// last one's plan.
 func (t *fitnessTracker) updateFitness(layout *wire.Layout, reports map[uint32]*wire.AdminResponse, now time.Time) map[uint32]bool {
 	probationCounts := map[uint32]uint32{}
 	for _, report := range reports {
