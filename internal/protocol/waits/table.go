@@ -6,11 +6,10 @@
 package waits
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/fifo"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -21,14 +20,25 @@ const (
 	waitLifetime = time.Minute
 	// subscriptionBytes is the memory of one hash of one wait.
 	subscriptionBytes = 256
+	// maxWokenCount bounds the waits that invalidations visit between two calls of Advance.
+	maxWokenCount = 2048
 )
 
 type wait struct {
 	client       uint32
 	id           uint64
-	hashes       []uint64 // nil once the wait has ended
+	lists        []*waitList // nil once the wait has ended
 	addedAt      time.Duration
 	routeVersion uint64
+}
+
+func (w *wait) hasEnded() bool { return w.lists == nil }
+
+// waitList has the waits for one hash, oldest first.
+type waitList struct {
+	hash      uint64
+	waits     []*wait // may include ended ones
+	liveCount int
 }
 
 // Table has the waits of one session server's clients.
@@ -38,8 +48,9 @@ type Table struct {
 	routeVersion    uint64 // at the last call of Advance, or when the table was last empty
 	freeCount       int    // of subscriptions
 
-	byHash     map[uint64]map[*wait]uint64 // to the wait's number
-	addedCount uint64
+	byHash      map[uint64]*waitList
+	invalidated []*waitList // have left byHash, and are still to be woken
+	wokenCount  int         // since the last call of Advance
 	// A sweep moves the waits from unchecked to checked, and drops those that have ended.
 	unchecked, checked []*wait
 	sweepCount         int // the length of unchecked at sweepStartedAt
@@ -55,47 +66,62 @@ func NewTable(limitBytes int, getRouteVersion func() uint64, wake func(client ui
 // Add precedes the validation of parts, and reports whether the table had room for the wait with id.
 func (t *Table) Add(client uint32, id uint64, parts []*wire.Part, now time.Duration) bool {
 	if t.byHash == nil {
-		t.byHash, t.routeVersion = map[uint64]map[*wait]uint64{}, t.getRouteVersion()
+		t.byHash, t.routeVersion = map[uint64]*waitList{}, t.getRouteVersion()
 	}
-	added := &wait{client: client, id: id, addedAt: now, routeVersion: t.routeVersion}
+	var hashes []uint64
 	for _, part := range parts {
-		VisitSubscriptions(part, func(hash, _ uint64) { added.hashes = append(added.hashes, hash) })
+		VisitSubscriptions(part, func(hash, _ uint64) { hashes = append(hashes, hash) })
 	}
-	if len(added.hashes) == 0 || len(added.hashes) > t.freeCount {
+	if len(hashes) == 0 || len(hashes) > t.freeCount {
 		return false
 	}
-	t.freeCount -= len(added.hashes)
-	t.addedCount++
-	for _, hash := range added.hashes {
-		if t.byHash[hash] == nil {
-			t.byHash[hash] = map[*wait]uint64{}
+	t.freeCount -= len(hashes)
+	added := &wait{client: client, id: id, addedAt: now, routeVersion: t.routeVersion}
+	for _, hash := range hashes {
+		list := t.byHash[hash]
+		if list == nil {
+			list = &waitList{hash: hash}
+			t.byHash[hash] = list
 		}
-		t.byHash[hash][added] = t.addedCount
+		list.waits, list.liveCount, added.lists = append(list.waits, added), list.liveCount+1, append(added.lists, list)
 	}
 	t.checked = append(t.checked, added)
 	return true
 }
 
-// Invalidate wakes and ends the waits for hash, oldest first.
+// Invalidate wakes and ends the waits for hash, oldest first. Calls of Advance continue that if they are many.
 func (t *Table) Invalidate(hash uint64) {
-	numbers := t.byHash[hash]
-	if numbers == nil {
-		return
+	if list := t.byHash[hash]; list != nil {
+		delete(t.byHash, hash)
+		t.invalidated = append(t.invalidated, list)
+		t.wakeInvalidated()
 	}
-	compareNumbers := func(a, b *wait) int { return cmp.Compare(numbers[a], numbers[b]) }
-	for _, woken := range slices.SortedFunc(maps.Keys(numbers), compareNumbers) {
-		t.endWait(woken)
+}
+
+func (t *Table) wakeInvalidated() {
+	for len(t.invalidated) > 0 && t.wokenCount < maxWokenCount {
+		list := t.invalidated[0]
+		if len(list.waits) == 0 {
+			t.invalidated = fifo.RemoveAt(t.invalidated, 0)
+			continue
+		}
+		next := list.waits[0]
+		if list.waits, t.wokenCount = fifo.RemoveAt(list.waits, 0), t.wokenCount+1; !next.hasEnded() {
+			t.endWait(next)
+		}
 	}
 }
 
 func (t *Table) endWait(ended *wait) {
-	for _, hash := range ended.hashes {
-		if delete(t.byHash[hash], ended); len(t.byHash[hash]) == 0 {
-			delete(t.byHash, hash)
+	lists := ended.lists
+	ended.lists, t.freeCount = nil, t.freeCount+len(lists)
+	for _, list := range lists {
+		if list.liveCount--; list.liveCount == 0 && t.byHash[list.hash] == list {
+			delete(t.byHash, list.hash)
+		} else if len(list.waits) > 2*list.liveCount {
+			list.waits = slices.DeleteFunc(list.waits, (*wait).hasEnded)
 		}
 	}
-	t.freeCount += len(ended.hashes)
-	ended.hashes = nil
 	t.wake(ended.client, ended.id)
 }
 
@@ -104,12 +130,14 @@ func (t *Table) Advance(now time.Duration) {
 	if t.byHash == nil {
 		return
 	}
+	t.wokenCount = 0
+	t.wakeInvalidated()
 	remainingTime := max(t.sweepStartedAt+sweepPeriod-now, 0)
 	remainingCount := int(time.Duration(t.sweepCount) * remainingTime / sweepPeriod)
 	t.routeVersion = t.getRouteVersion()
 	for ; len(t.unchecked) > remainingCount; t.unchecked = t.unchecked[1:] {
 		switch next := t.unchecked[0]; {
-		case next.hashes == nil:
+		case next.hasEnded():
 		case next.routeVersion != t.routeVersion || now-next.addedAt >= waitLifetime:
 			t.endWait(next)
 		default:
@@ -120,6 +148,6 @@ func (t *Table) Advance(now time.Duration) {
 		t.unchecked, t.checked, t.sweepCount, t.sweepStartedAt = t.checked, nil, len(t.checked), now
 	}
 	if len(t.unchecked)+len(t.checked) == 0 {
-		t.byHash = nil
+		t.byHash, t.invalidated, t.wokenCount = nil, nil, 0
 	}
 }
