@@ -127,7 +127,11 @@ func (h *Hub) applyChange(number uint32, pushed *wire.WatchChange) {
 			k.recordVersion(pushed.Item)
 		}
 		h.distributeChange(number, pushed)
-	case k != nil:
+	case k == nil:
+	case !h.shards[number].isAcknowledged(0): // an earlier subscription may have sent it, after changes that were dropped
+		h.reportGap(number, k.target)
+		h.moveKey(k, *pushed.NextShard, keyUnlocated)
+	default:
 		k.departureTime, k.keptVersion = pushed.Time, pushed.Item.Version
 		h.moveKey(k, *pushed.NextShard, keyDeparted)
 	}

@@ -46,9 +46,7 @@ func (h *Hub) resubscribeBatch(number uint32) {
 	for _, t := range shard.targets.takeBatch(targetsPerTick) {
 		k := h.findKey(t)
 		if k == nil || k.state != keyDeparted {
-			for _, s := range shard.subscribers[t] {
-				s.missChanges(h, t)
-			}
+			h.reportGap(number, t)
 		}
 		if k != nil && h.canResume(k) {
 			k.sequence, subscription.ResumeTime = subscription.Sequence, shard.resumePoint.time
@@ -63,6 +61,12 @@ func (h *Hub) resubscribeBatch(number uint32) {
 	}
 	h.spentTargetCount += len(subscription.ResumedKeys) / resumedKeysPerTarget
 	shard.generation, shard.lastSequence = subscription.Sequence, subscription.Sequence
+}
+
+func (h *Hub) reportGap(number uint32, t target) {
+	for _, s := range h.shards[number].subscribers[t] {
+		s.missChanges(h, t)
+	}
 }
 
 // resumeKeys is the leader's part.

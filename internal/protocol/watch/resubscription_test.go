@@ -1,7 +1,9 @@
 package watch
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
@@ -128,5 +130,70 @@ func TestResubscriptionFollowsThePaceOfABusyLeader(t *testing.T) {
 		if failure := h.HandleRequest(1, &wire.WatchRequest{Id: 1}); failure != nil {
 			t.Fatalf("the watch has failed after %d ticks: %v", tickCount, failure)
 		}
+	}
+}
+
+// The route's epoch changes while the leader keeps the subscription. The hub drops a push while the shard is detached, and
+// gets a later one of the old subscription, with a departure, after it has attached the shard again.
+func TestDepartureOfAnEarlierSubscriptionDoesNotHideADroppedWrite(t *testing.T) {
+	for _, linkDelay := range []time.Duration{0, 100 * time.Millisecond} {
+		for departureTick := range 20 {
+			h := startWatches(t)
+			h.linkDelay = linkDelay
+			runTicks := func(count int) {
+				for range count {
+					h.tick()
+				}
+			}
+			runTicks(30)
+			h.frames = nil
+			h.publishNow("a", "1") // one transaction
+			h.publishNow("b", "1")
+			runTicks(6 * int(linkDelay) / int(100*time.Millisecond))
+			h.changeLeader("a")
+			h.spentTargetCount = 13 * targetsPerTick // other shards are resubscribed first
+			runTicks(departureTick)
+			h.moveObject("a", groupShard)
+			runTicks(100)
+			hasWrite := false
+			for _, frame := range h.frames {
+				if frame.Id != 1 {
+					continue
+				}
+				hasWrite = hasWrite || len(frame.ReloadShards) > 0 || slices.ContainsFunc(frame.Items, func(item *wire.Item) bool { return item.Key == "a" })
+				if frame.Consistent && !hasWrite {
+					t.Fatalf("with a delay of %v and a departure at tick %d, a consistent frame has the write of b without that of a", linkDelay, departureTick)
+				}
+			}
+			if !hasWrite || !h.clients[1][1].isConsistent {
+				t.Fatalf("with a delay of %v and a departure at tick %d, the watcher has the frames %v, expected one with a", linkDelay, departureTick, h.frames)
+			}
+		}
+	}
+}
+
+// The dropped write precedes the departure, so the live query's copy is not complete up to that.
+func TestDepartureBeforeTheResubscriptionReportsTheGap(t *testing.T) {
+	h := newHarness(4 << 20)
+	h.startLiveQuery(1, "a")
+	h.expectFrames(t, "1:a= 1:consistent")
+	number := h.findShard("a")
+	shard := &h.shards[number]
+	source := shard.subscribers[target{text: "a"}][0].(*keySource)
+	shard.targets.startVisit()
+	departure := &wire.WatchChange{Item: &wire.Item{Key: "a"}, NextShard: new(uint32(groupShard)), Time: h.getTime()}
+	if h.applyChange(number, departure); source.findFrontier(h.Hub) != 0 {
+		t.Fatalf("the copy is complete below %d, expected 0", source.findFrontier(h.Hub))
+	}
+}
+
+func TestDepartureMayPrecedeTheSubscriptionThatItsPushAcknowledges(t *testing.T) {
+	h := startWatches(t)
+	shard := &h.shards[h.findShard("a")]
+	h.changeLeader("a")
+	h.followLeaders()
+	departure := &wire.WatchChange{Item: &wire.Item{Key: "a"}, NextShard: new(uint32(groupShard)), Time: h.getTime()}
+	if h.applyPush(shard.upstream, &wire.WatchPush{Sequence: shard.generation, Changes: []*wire.WatchChange{departure}}); h.keys["a"].state != keyUnlocated {
+		t.Fatalf("the key has state %d, expected keyUnlocated", h.keys["a"].state)
 	}
 }

@@ -265,10 +265,7 @@ func (h *Hub) HandleBatch(from uint32, batch *wire.PeerBatch) {
 }
 
 func (h *Hub) applyPush(u *upstream, push *wire.WatchPush) {
-	if push.Sequence > u.acknowledgedSequence {
-		u.acknowledgedAt = h.Process.Now
-	}
-	u.heardAt, u.acknowledgedSequence, u.lastNumber = h.Process.Now, push.Sequence, push.Number
+	u.heardAt, u.lastNumber = h.Process.Now, push.Number
 	h.pushCount++
 	for _, pushed := range push.Changes {
 		switch number := h.findShard(pushed.Item.Key); {
@@ -278,6 +275,9 @@ func (h *Hub) applyPush(u *upstream, push *wire.WatchPush) {
 		default:
 			h.applyChange(number, pushed)
 		}
+	}
+	if push.Sequence > u.acknowledgedSequence { // only now, because the changes may precede that subscription
+		u.acknowledgedSequence, u.acknowledgedAt = push.Sequence, h.Process.Now
 	}
 	for _, number := range push.EndedShards {
 		if shard := &h.shards[number]; shard.upstream == u {
