@@ -3,6 +3,7 @@ package connpool
 import (
 	"context"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
@@ -38,8 +39,9 @@ func (p *Pool) findGrantingConnection(lock uint64, endsLock bool) *Connection {
 // connectToLeader waits for a handshake or a ping, and returns nil if address does not answer in time.
 func (p *Pool) connectToLeader(ctx context.Context, sessionServer *Connection, address string) *Connection {
 	p.mutex.Lock()
-	if c := p.directConnections[address]; c != nil && c.state == stateClosed && c.expiresAt == 0 {
-		delete(p.directConnections, address) // it was open, and its server has answered another since
+	if c := p.directConnections[address]; c != nil && c.state == stateClosed &&
+		(c.expiresAt == 0 || p.environment.GetMonotonicTime() > c.dialedAt+timeouts.Stall) {
+		delete(p.directConnections, address) // its server has answered another since, and may have been restarted
 	}
 	p.mutex.Unlock()
 	if p.FindDetour(ctx, []*wire.Endpoint{{Address: address}}, p.environment.GetMonotonicTime()) == "" {
