@@ -23,6 +23,7 @@ type keyCounts struct {
 	mutex        sync.Mutex
 	byHash       map[uint64]int
 	requestCount int
+	groups       lockGroups
 }
 
 func (k *keyCounts) halveCounts() {
@@ -35,11 +36,9 @@ func (k *keyCounts) halveCounts() {
 	k.byHash = halved
 }
 
-// chooseLockLocation counts a request for entries, and returns the location of the most requested one. It returns 0
-// for a tie between shards, because the session server sees more requests.
-func (k *keyCounts) chooseLockLocation(entries []entry) (location uint32) {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
+// chooseQueueLocked counts a request for entries, and returns the location and the hash of the most requested one. hash is 0
+// for a tie. So is location for a tie between shards, because the session server sees more requests.
+func (k *keyCounts) chooseQueueLocked(entries []entry) (location uint32, hash uint64) {
 	if k.requestCount%keyCountHalfLife == 0 {
 		k.halveCounts()
 	}
@@ -56,19 +55,22 @@ func (k *keyCounts) chooseLockLocation(entries []entry) (location uint32) {
 			count--
 		}
 		if count > highestCount {
-			location, highestCount = wire.EncodeLocation(e.getShard()), count
-		} else if count == highestCount && location != wire.EncodeLocation(e.getShard()) {
-			location = 0
+			location, hash, highestCount = wire.EncodeLocation(e.getShard()), e.hash, count
+		} else if count == highestCount {
+			if hash = 0; location != wire.EncodeLocation(e.getShard()) {
+				location = 0
+			}
 		}
 	}
-	return location
+	return location, hash
 }
 
 // preferKey makes key the most requested one.
-func (k *keyCounts) preferKey(key string) {
+func (k *keyCounts) preferKey(key string, location uint32) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	k.byHash[keyspace.HashKey(key)] += keyCountHalfLife
+	k.groups.recordRedirect(key, location)
 }
 
 // sendLockRequest sends request, and follows its redirects. sentAt is the time of the last call.
@@ -82,9 +84,9 @@ func (t *Tx) sendLockRequest(request *wire.Request) (response *wire.Response, se
 		if err != nil || redirect == nil || redirect.Lock != 0 {
 			return response, sentAt, err
 		}
-		engine.keyCounts.preferKey(redirect.Key)
 		lock.QueueKey, lock.TimeoutMs = redirect.Key, t.getTimeoutMs()
 		t.lockLocation, t.leaderAddress = wire.EncodeLocation(redirect.Shards[0]), redirect.LeaderAddress
+		engine.keyCounts.preferKey(redirect.Key, t.lockLocation)
 	}
 }
 
