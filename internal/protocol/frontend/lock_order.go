@@ -13,7 +13,7 @@ import (
 // turnAverages describes the recent grants on one contended object.
 type turnAverages struct {
 	medianRoundTrip time.Duration
-	meanWait        time.Duration // of the oldest member, less its postponement
+	meanWait        time.Duration // of the oldest member, unless its client is slow
 }
 
 func (r *lockRequest) getRoundTrip() time.Duration {
@@ -28,7 +28,9 @@ func (a *turnAverages) recordGrant(oldest *lockRequest, now time.Duration) {
 	a.medianRoundTrip = cmp.Or(a.medianRoundTrip, oldest.getRoundTrip())
 	step := a.medianRoundTrip / smoothing
 	a.medianRoundTrip += min(max(oldest.getRoundTrip()-a.medianRoundTrip, -step), step)
-	a.meanWait += (max(now-oldest.arrivedAt-oldest.postponement, 0) - a.meanWait) / smoothing
+	if !a.isClientSlow(oldest) {
+		a.meanWait += (now - oldest.arrivedAt - a.meanWait) / smoothing
+	}
 }
 
 func (a *turnAverages) isClientSlow(r *lockRequest) bool {
@@ -36,7 +38,7 @@ func (a *turnAverages) isClientSlow(r *lockRequest) bool {
 	return a.medianRoundTrip != 0 && r.getRoundTrip() > noiseFactor*a.medianRoundTrip+leaseTimeoutExtension+r.getRunTime()
 }
 
-// computePostponement returns by how much r counts as younger than it is.
+// computePostponement returns how long after its arrival r counts as having arrived.
 func (a *turnAverages) computePostponement(r *lockRequest) time.Duration {
 	if !a.isClientSlow(r) {
 		return 0

@@ -28,13 +28,13 @@ func (r *lockRequest) mayYield(now time.Duration) bool {
 	return r.itemCount <= maxMemberItems && now-r.arrivedAt < yieldTime
 }
 
-// chooseLockPriority makes a slow request younger than all that have arrived before it. A restart keeps that priority,
-// as wait-die requires.
+// chooseLockPriority makes a slow request, or that of a slow client, younger than all that have arrived before it: its
+// own slowness has made it old. A restart keeps that priority, as wait-die requires.
 func (ls *lockService) chooseLockPriority(oldest *lockRequest) uint64 {
-	if oldest.isSlow() && oldest.mayYield(ls.process.Now) {
-		return ls.process.GetClusterTime() - uint64((ls.process.Now - oldest.arrivedAt).Microseconds())
+	if oldest.postponement > 0 || oldest.isSlow() && oldest.mayYield(ls.process.Now) {
+		return ls.process.GetClusterTime() + uint64((oldest.arrivedAt + oldest.postponement - ls.process.Now).Microseconds())
 	}
-	return oldest.Priority + uint64(oldest.postponement.Microseconds())
+	return oldest.Priority
 }
 
 // setYielding completes part, which belongs to a lock whose oldest request is r.
