@@ -92,7 +92,8 @@ The shorter deferral by itself took the 9 servers from 97 to 87 ms. The other th
 the reassignments' p99 was 15 and 28 ms before, and 33 and 30 ms after, on a busy host. The simulated board, which has 14 changes a second, gets 0.62 frames per change instead of 0.47.
 Nothing was measured on 120 machines, where the p99 was 344 to 549 ms before.
 
-Pushing from the callback of the last closed time would save a tick. It was not done: changes that an executor has decided may still be queued then, with their locks already released.
+Pushing from the callback of the last closed time would be wrong: changes that an executor has decided may still be queued then, with their locks already released.
+A [later change](watches-at-a-new-leader.md#the-fix) saves that tick by pushing once the executors have been joined.
 
 ## Two known issues that ended
 
