@@ -51,6 +51,9 @@ The builds alternated, on four cores of a busy machine. The newer one also had t
 
 By itself, pushing a closed time at once took the simulator's p99 of visibility from 83 to 70 ms on five servers, and from 90 to 83 ms on nine.
 
+A departure is pushed at once too. It used to wait for the period's push, so the object's watchers needed its new shard's next period. By itself, that took the p99 of visibility from 96, 97 and 95 ms to 57, 52 and 52,
+under `bench regional --groups --hot-uniform --rate 1000 --watchers 1500 --shards 64` without a fault. Watches took 0.71 frames between servers per commit instead of 0.64. The test is `TestDepartureIsPushedAtOnce`.
+
 ## Costs and limits
 
 - Each replica records each write in a table. That was not measured.

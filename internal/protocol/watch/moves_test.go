@@ -135,3 +135,16 @@ func TestLiveQueryRepeatsAPageRequestOfAMovedObjectForANewLeader(t *testing.T) {
 	h.publishVersion("a", "edit", 2)
 	h.expectFrames(t, "1:a=edit 1:consistent")
 }
+
+// Otherwise the object would arrive only after the period's resolved times, and its watchers would wait for the next ones.
+func TestDepartureIsPushedAtOnce(t *testing.T) {
+	h := startWatches(t)
+	for h.publisher.pushDeadline != 0 {
+		h.tick()
+	}
+	h.moveObject("a", groupShard)
+	h.publisher.Flush()
+	if pushes := h.Links.TakeLocalBatch().GetWatchPushes(); len(pushes) != 1 || len(pushes[0].Changes) != 1 {
+		t.Fatalf("got the pushes %v, expected one with the departure", pushes)
+	}
+}

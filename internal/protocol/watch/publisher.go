@@ -232,6 +232,9 @@ func (p *Publisher) PublishChange(number uint32, change *wire.WatchChange) {
 	}
 	if shard := p.shards[number]; shard != nil {
 		shard.getTable(change.Item.Counter != "").visitMatches(change.Item.Key, func(s *stream) {
+			if change.NextShard != nil { // so that the object's next shard can cover it in this period
+				p.markUrgent(s)
+			}
 			if s.lastMatch != change {
 				p.appendChange(s, change)
 			}
