@@ -62,9 +62,10 @@ func (c *Connection) startCall(request *wire.Request, buffer *txn.ResponseBuffer
 	}
 	started := callPool.Get().(*call)
 	*started = call{done: started.done, buffer: buffer, size: size, lockMember: request.GetLock().GetMember(), connection: c}
-	started.isForWatch = request.GetWatch() != nil || request.GetRead().GetThroughSessionServer() || request.GetScan().GetThroughSessionServer()
+	isForWatch := request.GetWatch() != nil || request.GetRead().GetThroughSessionServer() || request.GetScan().GetThroughSessionServer()
+	started.isForWatch = isForWatch
 	err := c.enqueue(started, request)
-	c.pool.startTicks()
+	c.pool.requestTick(selectTickInterval(isForWatch))
 	return started, err
 }
 

@@ -14,6 +14,9 @@ import (
 // batch. So a client whose ping is late pings another server, and gives up a connection as soon as the two agree.
 const (
 	tickInterval = 25 * time.Millisecond
+	// watchTickInterval applies while only watchers wait. If a process with thousands of them falls behind, their ticks
+	// and pings would otherwise take the CPU time that it needs to catch up.
+	watchTickInterval = 100 * time.Millisecond
 	// unreportedTimeout is the least timeout of a server that no other reports. It outlasts one TCP retransmission.
 	unreportedTimeout = 240 * time.Millisecond
 	// uploadBytesPerTick postpones the ping, which would queue behind large requests.
@@ -24,30 +27,41 @@ const (
 type detectorState struct {
 	monitor   accrual.Monitor
 	tickTimer Timer
-	isTicking atomic.Bool // written under Pool.mutex
+	tickDelay atomic.Int64 // the interval of the scheduled tick, or 0 without one; written under Pool.mutex
 }
 
-func (p *Pool) startTicks() {
-	if !p.isTicking.Load() {
+func (p *Pool) hasTickWithin(interval time.Duration) bool {
+	delay := time.Duration(p.tickDelay.Load())
+	return delay != 0 && delay <= interval
+}
+
+// requestTick schedules a tick after interval, unless one is due by then.
+func (p *Pool) requestTick(interval time.Duration) {
+	if !p.hasTickWithin(interval) {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		p.startTicksLocked()
+		p.requestTickLocked(interval)
 	}
 }
 
-func (p *Pool) startTicksLocked() {
-	if !p.isTicking.Swap(true) {
-		p.scheduleTickLocked()
+func (p *Pool) requestTickLocked(interval time.Duration) {
+	if p.hasTickWithin(interval) {
+		return
 	}
-}
-
-func (p *Pool) scheduleTickLocked() {
-	p.monitor.Tick(p.environment.GetMonotonicTime(), tickInterval)
+	p.tickDelay.Store(int64(interval))
+	p.monitor.Tick(p.environment.GetMonotonicTime(), interval)
 	if p.tickTimer == nil {
-		p.tickTimer = p.startTimer(tickInterval, p.handleTickLocked)
+		p.tickTimer = p.startTimer(interval, p.handleTickLocked)
 	} else {
-		p.tickTimer.Reset(tickInterval)
+		p.tickTimer.Reset(interval)
 	}
+}
+
+func selectTickInterval(isForWatch bool) time.Duration {
+	if isForWatch {
+		return watchTickInterval
+	}
+	return tickInterval
 }
 
 func (p *Pool) handleTickLocked() {
@@ -57,9 +71,11 @@ func (p *Pool) handleTickLocked() {
 			p.tickConnectionLocked(c)
 		}
 	}
-	p.isTicking.Store(false) // before the check, so that a concurrent call is seen there or restarts the ticks itself
-	if slices.ContainsFunc(p.connections, (*Connection).needsTicks) {
-		p.startTicksLocked()
+	p.tickDelay.Store(0) // before the check, so that a concurrent call is seen there or restarts the ticks itself
+	for _, c := range p.connections {
+		if c.needsTicks() {
+			p.requestTickLocked(selectTickInterval(c.servesOnlyWatches()))
+		}
 	}
 }
 
@@ -83,7 +99,7 @@ func (p *Pool) probeLocked(c *Connection) {
 	if !c.isProbed.Swap(true) {
 		c.detector.RecordProbe(p.environment.GetMonotonicTime())
 		c.sendPing()
-		p.startTicksLocked()
+		p.requestTickLocked(selectTickInterval(c.servesOnlyWatches()))
 	}
 }
 

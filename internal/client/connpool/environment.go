@@ -8,7 +8,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/net/transport"
 )
 
-// Environment is a Pool's only access to the outside. Only Sleep and Wait block, and no method calls the Pool before
+// Environment is a Pool's only access to the outside. Only Sleep, Wait and Yield block, and no method calls the Pool before
 // it returns.
 type Environment interface {
 	// Dial starts a handshake with c.GetAddress(). If c.CheckWelcome accepts the server, the Environment calls
@@ -18,6 +18,8 @@ type Environment interface {
 	StartTimer(delay time.Duration, run func()) Timer
 	// RunAfterYield calls run once the callers that are runnable now have had the chance to run.
 	RunAfterYield(run func())
+	// Yield lets the readers of the input that has arrived run first.
+	Yield()
 	// IsBusy reports whether other callers are likely to be runnable.
 	IsBusy() bool
 	// Wait receives from done, unless ctx ends first.

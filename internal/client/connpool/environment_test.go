@@ -21,6 +21,7 @@ func (stubEnvironment) StartTimer(delay time.Duration, run func()) Timer {
 }
 func (stubEnvironment) RunAfterYield(run func())               { go run() }
 func (stubEnvironment) GetMonotonicTime() time.Duration        { return time.Duration(time.Now().UnixNano()) }
+func (stubEnvironment) Yield()                                 {}
 func (stubEnvironment) IsBusy() bool                           { return false }
 func (stubEnvironment) DrawRandom() uint64                     { return rand.Uint64() }
 func (stubEnvironment) DeliverWatchFrames(*wire.ResponseBatch) {}

@@ -58,8 +58,76 @@ func TestLateServerIsNotDialedAgainAtItsOwnAddress(t *testing.T) {
 		c.mutex.Lock()
 		addPendingCalls(c, 1)
 		c.mutex.Unlock()
-		p.startTicks()
+		p.requestTick(tickInterval)
 		time.Sleep(2 * time.Minute)
+		if dialCount := environment.dialCount.Load(); dialCount != 1 {
+			t.Errorf("the client dialed %d times, expected once", dialCount)
+		}
+	})
+}
+
+// A call that is not a watcher's shortens the wait at once.
+func TestWatchersAloneWaitLongerBeforeAPing(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		p := New(Config{Addresses: []string{lateServerAddress}, DisableDiscovery: true}, new(silentEnvironment))
+		defer p.Close()
+		c, err := p.GetSessionServerConnection(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := c.startCall(&wire.Request{Operation: &wire.Request_Watch{Watch: &wire.WatchRequest{Id: 1}}}, nil); err != nil {
+			t.Fatal(err)
+		}
+		if time.Sleep(watchTickInterval + tickInterval); c.isProbed.Load() {
+			t.Errorf("a watcher's call was followed by a ping within %v", watchTickInterval+tickInterval)
+		}
+		if _, err := c.startCall(&wire.Request{}, nil); err != nil {
+			t.Fatal(err)
+		}
+		if time.Sleep(tickInterval + time.Millisecond); !c.isProbed.Load() {
+			t.Errorf("another call was not followed by a ping within %v", tickInterval)
+		}
+	})
+}
+
+// silentEnvironment has one server, which answers only the handshake.
+type silentEnvironment struct{ lateEnvironment }
+
+type silentStream struct{ stubStream }
+
+func (silentStream) Send(*transport.Frame) {}
+
+func (e *silentEnvironment) Dial(c *Connection) Stream {
+	e.lateEnvironment.Dial(c)
+	return silentStream{}
+}
+
+// overloadedEnvironment has a server that answers each ping at once, but its reader runs only when a timer yields.
+type overloadedEnvironment struct {
+	silentEnvironment
+	connection atomic.Pointer[Connection]
+}
+
+func (e *overloadedEnvironment) Yield() {
+	if c := e.connection.Load(); c != nil && c.isProbed.Load() {
+		c.pool.handleHealth(c, false, nil)
+	}
+}
+
+func TestUnreadAnswerCausesNoDial(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		environment := new(overloadedEnvironment)
+		p := New(Config{Addresses: []string{lateServerAddress, "s2:7400"}}, environment)
+		defer p.Close()
+		c, err := p.GetSessionServerConnection(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		environment.connection.Store(c)
+		if _, err := c.startCall(&wire.Request{}, nil); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Minute)
 		if dialCount := environment.dialCount.Load(); dialCount != 1 {
 			t.Errorf("the client dialed %d times, expected once", dialCount)
 		}

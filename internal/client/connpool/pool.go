@@ -94,9 +94,11 @@ func (p *Pool) Close() {
 	}
 }
 
-// startTimer calls run after delay, with the mutex locked, unless the pool has closed.
+// startTimer calls run after delay, with the mutex locked, unless the pool has closed. Go runs the goroutines of timers
+// before those that wait for sockets. Without the yield, an overloaded process would blame servers for answers that it has not read.
 func (p *Pool) startTimer(delay time.Duration, run func()) Timer {
 	return p.environment.StartTimer(delay, func() {
+		p.environment.Yield()
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		if !p.isClosed {

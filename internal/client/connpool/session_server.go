@@ -194,5 +194,5 @@ func (p *Pool) retireLocked(c *Connection) {
 		return
 	}
 	c.refuseCalls()
-	p.startTicksLocked()
+	p.requestTickLocked(tickInterval)
 }

@@ -39,6 +39,8 @@ func (environment) StartTimer(delay time.Duration, run func()) connpool.Timer {
 
 func (environment) RunAfterYield(run func()) { flushes.add(run) }
 
+func (environment) Yield() { runtime.Gosched() }
+
 func (environment) IsBusy() bool { return waitingCount.Load() >= busyWaitingCount }
 
 func (environment) Wait(ctx context.Context, done <-chan struct{}) error {

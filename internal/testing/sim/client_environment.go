@@ -99,6 +99,9 @@ func (t *clientTimer) Stop() (wasActive bool) {
 	return wasActive
 }
 
+// Yield implements connpool.Environment.
+func (*client) Yield() {}
+
 // IsBusy implements connpool.Environment.
 func (*client) IsBusy() bool { return false }
 
