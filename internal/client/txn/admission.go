@@ -39,6 +39,7 @@ type admission struct {
 	slots          slotLeases
 	queue          list.List // of *admissionWaiter
 	limiter        queuedelay.Limiter
+	overload       lastingOverload
 	saturatedUntil time.Duration
 	startCount     int // of the waiters
 	nextRefusalAt  time.Duration
@@ -50,9 +51,9 @@ type totalOutage struct {
 }
 
 type admissionWaiter struct {
-	arrivedAt         time.Duration
-	earlierStartCount int // the admission's startCount at arrivedAt
-	wake              chan struct{}
+	arrivedAt, expiresAt time.Duration
+	earlierStartCount    int // the admission's startCount at arrivedAt
+	wake                 chan struct{}
 	// One of these is set when it leaves the queue.
 	slot slotID
 	err  error
@@ -99,10 +100,14 @@ func (a *admission) failWaiters(now time.Duration, err error) {
 	defer a.mutex.Unlock()
 	a.outage.Store(&totalOutage{err, now + timeouts.Stall})
 	for a.queue.Len() > 0 {
-		waiter := a.queue.Remove(a.queue.Front()).(*admissionWaiter)
-		waiter.err = err
-		signalWake(waiter.wake)
+		a.failWaiterLocked(a.queue.Front(), err)
 	}
+}
+
+func (a *admission) failWaiterLocked(element *list.Element, err error) {
+	waiter := a.queue.Remove(element).(*admissionWaiter)
+	waiter.err = err
+	signalWake(waiter.wake)
 }
 
 // tryAdmit returns a slot, or 0 if the transaction would have to wait.
@@ -115,31 +120,9 @@ func (a *admission) tryAdmit(now time.Duration) slotID {
 	return a.slots.acquire(now)
 }
 
-// QueueDelays bound the wait of a transaction for its start.
-type QueueDelays struct {
-	// Max is the maximum queue delay, which the timeout may lower.
-	Max time.Duration
-	// MaxExpected, unless 0, refuses an arrival at once that would wait for longer at the queue's measured rate.
-	MaxExpected time.Duration
-}
-
 // admit returns a slot once a transaction may start. requestedDelay is Options.MaxQueueDelay. By default, a transaction
 // that has joined the queue stays for as long as it can commit in time, so a burst that fits its timeout is served.
 func (a *admission) admit(ctx context.Context, runtime Runtime, requestedDelay time.Duration) (slotID, error) {
-	return a.admitWithin(ctx, runtime, func() QueueDelays {
-		if requestedDelay > 0 {
-			return QueueDelays{Max: requestedDelay}
-		}
-		delays := QueueDelays{Max: queuedelay.Unlimited}
-		if remaining, hasDeadline := runtime.GetRemainingTime(ctx); hasDeadline {
-			delays.MaxExpected = remaining / 2
-		}
-		return delays
-	})
-}
-
-// admitWithin calls chooseDelays only if the transaction must wait.
-func (a *admission) admitWithin(ctx context.Context, runtime Runtime, chooseDelays func() QueueDelays) (slotID, error) {
 	now := runtime.GetMonotonicTime()
 	if outage := a.outage.Load(); outage != nil && now < outage.expiresAt && a.slots.count.Load() >= min(a.limit.Load(), workcost.InitialLimit) {
 		return 0, outage.err
@@ -147,14 +130,20 @@ func (a *admission) admitWithin(ctx context.Context, runtime Runtime, chooseDela
 	if slot := a.tryAdmit(now); slot != 0 {
 		return slot, nil
 	}
-	delays := chooseDelays()
-	delays.Max = chooseMaxQueueDelay(ctx, runtime, delays.Max)
-	a.mutex.Lock()
-	if a.queue.Len() < maxQueuedTransactions && (a.isBlockedLocked(now, delays.Max) || a.mayJoinQueueLocked(now, delays)) {
-		defer a.mutex.Unlock()
-		return a.waitInQueueLocked(ctx, runtime, now, delays.Max)
+	var defaultTimeout time.Duration // 0 with a requestedDelay, or without a deadline
+	if requestedDelay <= 0 {
+		if remaining, hasDeadline := runtime.GetRemainingTime(ctx); hasDeadline {
+			defaultTimeout = remaining
+		}
+		requestedDelay = queuedelay.Unlimited
 	}
-	a.nextRefusalAt = min(max(a.nextRefusalAt, now-refusalBurstCount*refusalInterval)+refusalInterval, now+min(delays.Max, timeouts.Stall))
+	maxDelay := chooseMaxQueueDelay(ctx, runtime, requestedDelay)
+	a.mutex.Lock()
+	if a.queue.Len() < maxQueuedTransactions && (a.isBlockedLocked(now, maxDelay) || a.mayJoinQueueLocked(now, maxDelay, defaultTimeout)) {
+		defer a.mutex.Unlock()
+		return a.waitInQueueLocked(ctx, runtime, now, maxDelay)
+	}
+	a.nextRefusalAt = min(max(a.nextRefusalAt, now-refusalBurstCount*refusalInterval)+refusalInterval, now+min(maxDelay, timeouts.Stall))
 	pause := a.nextRefusalAt - now
 	if a.mutex.Unlock(); pause > 0 {
 		_ = runtime.Sleep(ctx, pause, nil) // the refusal is the better explanation
@@ -162,19 +151,12 @@ func (a *admission) admitWithin(ctx context.Context, runtime Runtime, chooseDela
 	return 0, errNotAdmitted
 }
 
-// mayJoinQueueLocked measures the rate over the wait of the oldest waiter, once that is too long to be only a stall or a
-// change of the limit.
-func (a *admission) mayJoinQueueLocked(now time.Duration, delays QueueDelays) bool {
-	oldestAge, startCount := time.Duration(0), 0
-	if front := a.queue.Front(); front != nil {
-		oldest := front.Value.(*admissionWaiter)
-		oldestAge, startCount = now-oldest.arrivedAt, a.startCount-oldest.earlierStartCount
+func (a *admission) mayJoinQueueLocked(now, maxDelay, defaultTimeout time.Duration) bool {
+	oldestAge := time.Duration(0)
+	if oldest := a.queue.Front(); oldest != nil {
+		oldestAge = now - oldest.Value.(*admissionWaiter).arrivedAt
 	}
-	isMeasured := delays.MaxExpected > 0 && oldestAge > delays.MaxExpected/2 && startCount > 0
-	if isMeasured && oldestAge/time.Duration(startCount)*time.Duration(a.queue.Len()) > delays.MaxExpected {
-		return false
-	}
-	return a.limiter.Admit(now, delays.Max, oldestAge, a.queue.Len())
+	return (defaultTimeout <= 0 || a.admitByDefaultLocked(now, defaultTimeout)) && a.limiter.Admit(now, maxDelay, oldestAge, a.queue.Len())
 }
 
 // isBlockedLocked reports whether the slots are held by transactions that wait for something other than capacity. A waiter
@@ -194,13 +176,13 @@ func chooseMaxQueueDelay(ctx context.Context, runtime Runtime, requested time.Du
 
 // waitInQueueLocked unlocks the mutex while it sleeps.
 func (a *admission) waitInQueueLocked(ctx context.Context, runtime Runtime, now, maxDelay time.Duration) (_ slotID, err error) {
-	waiter := &admissionWaiter{arrivedAt: now, earlierStartCount: a.startCount, wake: make(chan struct{}, 1)}
+	waiter := &admissionWaiter{arrivedAt: now, expiresAt: now + maxDelay, earlierStartCount: a.startCount, wake: make(chan struct{}, 1)}
 	element := a.queue.PushBack(waiter)
 	defer a.queue.Remove(element)
 	for {
 		a.raiseLimitIfSilentLocked(now)
 		a.admitQueuedLocked(now)
-		remaining := waiter.arrivedAt + maxDelay - now
+		remaining := waiter.expiresAt - now
 		switch {
 		case waiter.slot != 0 || waiter.err != nil:
 			return waiter.slot, waiter.err // the first run notices a context that has ended
@@ -237,6 +219,7 @@ func (a *admission) admitQueuedLocked(now time.Duration) {
 		waiter := a.queue.Remove(a.queue.Front()).(*admissionWaiter)
 		a.startCount++
 		a.limiter.RecordStart(now, now-waiter.arrivedAt)
+		a.overload.limiter.RecordStart(now, now-waiter.arrivedAt)
 		waiter.slot = a.slots.acquire(now)
 		signalWake(waiter.wake)
 	}

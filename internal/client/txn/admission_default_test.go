@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
 	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
@@ -68,6 +71,71 @@ func TestLastingOverloadIsRefusedByDefaultFromHalfOfTheTimeout(t *testing.T) {
 		if c.transactions.Wait(); c.lateFailureCount.Load() > 0 {
 			t.Errorf("%d transactions failed after a wait, expected none", c.lateFailureCount.Load())
 		}
+	})
+}
+
+// measureOverload offers load times the capacity with a timeout of 3 s, and returns the sorted waits in the admission.
+func (c *modelCluster) measureOverload(t *testing.T, load float64, duration time.Duration) (admitted, refused []time.Duration) {
+	var transactions sync.WaitGroup
+	for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(time.Duration(float64(time.Second) / (load * modelCapacity))) {
+		transactions.Go(func() {
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+			defer cancel()
+			arrivedAt, waits := time.Now(), &refused
+			slot, err := c.admission.admit(ctx, c, 0)
+			if err == nil {
+				waits = &admitted
+				defer c.admission.release(c, slot)
+				defer c.commit()
+			}
+			c.change(func() { *waits = append(*waits, time.Since(arrivedAt)) })
+		})
+	}
+	transactions.Wait()
+	slices.Sort(admitted)
+	slices.Sort(refused)
+	return admitted, refused
+}
+
+func TestOverloadHasQuickRefusalsAndThenShortWaitsByDefault(t *testing.T) {
+	const duration, maxRefusalDelay, maxMedianWait = 10 * time.Second, 700 * time.Millisecond, 250 * time.Millisecond
+	runModel(t, func(t *testing.T, c *modelCluster) {
+		admitted, refused := c.measureOverload(t, 5, duration)
+		if slowest := refused[len(refused)-1]; slowest > maxRefusalDelay {
+			t.Errorf("the slowest refusal took %v, expected at most %v", slowest, maxRefusalDelay)
+		}
+		if median := admitted[len(admitted)/2]; median > maxMedianWait || len(admitted) < modelCapacity*int(duration.Seconds()) {
+			t.Errorf("%d transactions started, after a median of %v; expected the whole capacity and at most %v", len(admitted), median, maxMedianWait)
+		}
+		time.Sleep(timeouts.Settling)
+		if _, refused = c.measureOverload(t, 5, 300*time.Millisecond); len(refused) > 0 {
+			t.Errorf("%d transactions of a later burst that fits were refused, expected none", len(refused))
+		}
+	})
+}
+
+// The workers wait for a third of their timeout, which is more than a lasting overload allows.
+func TestWorkerPoolRecoversFromALastingOverloadByDefault(t *testing.T) {
+	runModel(t, func(t *testing.T, c *modelCluster) {
+		const timeout, overloadDuration = 3 * time.Second, 3 * time.Second
+		end := time.Now().Add(overloadDuration + shortQueueDuration + 2*time.Second)
+		for range modelCapacity {
+			c.transactions.Go(func() {
+				for time.Now().Before(end) {
+					ctx, cancel := context.WithTimeout(t.Context(), timeout)
+					isRefused := true
+					c.runTransaction(t, ctx, func() { isRefused = false; c.commit() })
+					if cancel(); isRefused {
+						time.Sleep(100 * time.Millisecond)
+					}
+				}
+			})
+		}
+		c.offer(t, 2, overloadDuration, timeout)
+		time.Sleep(shortQueueDuration)
+		c.refusedCount.Store(0)
+		c.transactions.Wait()
+		c.expectNoRefusal(t)
 	})
 }
 

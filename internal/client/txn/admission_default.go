@@ -1,0 +1,77 @@
+package txn
+
+import (
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/queuedelay"
+	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
+)
+
+// This file has the refusals of transactions without Options.MaxQueueDelay. journal/slow-first-refusals.md explains the
+// constants.
+//
+// A burst and an overload begin alike, so the queue first takes all that it can serve in time. Once it has refused the
+// excess for timeouts.Settling, the load is no burst, and a long queue only delays the transactions that it admits.
+const (
+	// A lasting overload's waits are limited to the timeout divided by lastingDelayDivisor.
+	lastingDelayDivisor = 12
+	// After shortQueueDuration the queue may grow again, because a refused pool of workers looks like an overload too.
+	shortQueueDuration = 10 * time.Second
+)
+
+// lastingOverload caps a queue while its refusals continue. The zero value has seen none.
+type lastingOverload struct {
+	firstRefusalAt, lastRefusalAt time.Duration
+	limiter                       queuedelay.Limiter
+	limiterEndsAt                 time.Duration
+}
+
+// admit reports whether an arrival with timeout may join a queue of length waiters.
+func (o *lastingOverload) admit(now, timeout time.Duration, length int) bool {
+	if now >= o.limiterEndsAt || o.limiter.Admit(now, timeout/lastingDelayDivisor, 0, length) {
+		return true
+	}
+	o.lastRefusalAt = now
+	return false
+}
+
+// recordRefusal follows an arrival with timeout that a queue with startInterval could not have served in time.
+func (o *lastingOverload) recordRefusal(now, timeout, startInterval time.Duration) {
+	if o.lastRefusalAt == 0 || now-o.lastRefusalAt > timeouts.Settling {
+		o.firstRefusalAt, o.limiterEndsAt = now, 0
+	}
+	if o.lastRefusalAt = now; now-o.firstRefusalAt >= timeouts.Settling && now >= o.limiterEndsAt {
+		maxDelay := timeout / lastingDelayDivisor
+		o.limiter, o.limiterEndsAt = queuedelay.Limiter{}, now+shortQueueDuration
+		o.limiter.RecordExpiry(now, maxDelay, int(maxDelay/startInterval))
+	}
+}
+
+// admitByDefaultLocked reports whether an arrival with timeout may join the queue. It measures the rate over the wait of
+// the oldest waiter, once that is too long to be only a stall or a change of the limit.
+func (a *admission) admitByDefaultLocked(now, timeout time.Duration) bool {
+	if oldest := a.queue.Front(); oldest != nil {
+		waiter := oldest.Value.(*admissionWaiter)
+		if age, startCount := now-waiter.arrivedAt, a.startCount-waiter.earlierStartCount; age > timeout/4 && startCount > 0 {
+			if startInterval := max(age/time.Duration(startCount), 1); startInterval*time.Duration(a.queue.Len()) > timeout/2 {
+				a.overload.recordRefusal(now, timeout, startInterval)
+				a.refuseLateWaitersLocked(now, startInterval)
+				return false
+			}
+		}
+	}
+	return a.overload.admit(now, timeout, a.queue.Len())
+}
+
+// refuseLateWaitersLocked refuses the newest waiters that would expire at startInterval. They have joined before the rate
+// was known. Only a refused arrival ends a few, so a burst that has ended keeps its chance of a higher rate.
+func (a *admission) refuseLateWaitersLocked(now, startInterval time.Duration) {
+	const waitersPerArrival = 4
+	for range waitersPerArrival {
+		newest := a.queue.Back()
+		if newest == nil || now+startInterval*time.Duration(a.queue.Len()) <= newest.Value.(*admissionWaiter).expiresAt {
+			return
+		}
+		a.failWaiterLocked(newest, errNotAdmitted)
+	}
+}
