@@ -17,6 +17,8 @@ import (
 const (
 	// The lowest limit that is granted applies for limitLifetime. The limit may then double.
 	limitLifetime = 25 * time.Millisecond
+	// firstLimit applies until the first grant. Many clients may start at once, each with a backlog.
+	firstLimit = 16
 	// The limit rises if no server has granted one for silenceTimeout.
 	silenceTimeout        = 2 * timeouts.Poll
 	maxQueuedTransactions = 1 << 16
@@ -61,7 +63,7 @@ type admissionWaiter struct {
 
 func newAdmission(now time.Duration) *admission {
 	a := new(admission)
-	a.setLimitLocked(now, workcost.InitialLimit)
+	a.setLimitLocked(now-limitLifetime, firstLimit)
 	return a
 }
 

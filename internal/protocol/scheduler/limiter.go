@@ -24,6 +24,10 @@ const (
 
 	// minDemand is the number of transactions per server that is never the cause of congestion.
 	minDemand = 32
+	// Congestion shows only after a few windows, so above highDemand the limits of a busy server grow slowly.
+	highDemand = 2 * minDemand
+	// maxSaturatedGrowth bounds the factor by which a saturated server raises its share in one window.
+	maxSaturatedGrowth = 1.25
 	// minBackgroundLimit is the same for the cost of the background requests in progress.
 	minBackgroundLimit = 100 * time.Millisecond
 )
@@ -34,7 +38,9 @@ const (
 // A client's demand is its running transactions times the fraction of its requests that this server gets. All
 // clients may have the same demand, which is the share.
 type limiter struct {
-	share          float64
+	share float64
+	// burstLimit is the least limit of an unsaturated server. It is workcost.InitialLimit unless all clients might use that.
+	burstLimit     float64
 	saturatedUntil time.Duration
 	isSaturated    bool
 	// queueingDelay is the duration of the event loop's iteration that is in progress at a random time. It is the
@@ -64,7 +70,7 @@ type limiterWindow struct {
 }
 
 func newLimiter() limiter {
-	return limiter{share: workcost.InitialLimit, backgroundLimit: minBackgroundLimit}
+	return limiter{share: workcost.InitialLimit, burstLimit: workcost.InitialLimit, backgroundLimit: minBackgroundLimit}
 }
 
 // IsBusy reports whether the server is saturated, or its event loop has half of the delay at which it would be.
@@ -133,13 +139,15 @@ func (l *limiter) recordDemand(d *clientDemand, request *wire.Request, pendingCo
 		demand = float64(d.runningCount) * d.getFraction()
 	}
 	l.window.demand += demand - d.demand
-	l.window.topDemand, d.demand = max(l.window.topDemand, demand), demand
+	if l.window.topDemand, d.demand = max(l.window.topDemand, demand), demand; l.window.demand > 2*highDemand {
+		l.burstLimit = workcost.MinLimit
+	}
 }
 
 func (l *limiter) computeLimit(d *clientDemand) uint32 {
 	limit := uint32(min(max(l.share/d.getFraction()+0.5, workcost.MinLimit), math.MaxUint16))
 	if !l.isSaturated { // its running transactions may all be waiting for something else
-		limit = max(limit, d.runningCount+workcost.MinLimit, workcost.InitialLimit)
+		limit = max(limit, d.runningCount+workcost.MinLimit, uint32(l.burstLimit))
 	}
 	return limit
 }
@@ -189,11 +197,16 @@ func (l *limiter) adjustShare(now time.Duration, w limiterWindow, congestion flo
 	}
 	switch l.isSaturated = now < l.saturatedUntil; {
 	case congestion > 1:
+		l.burstLimit = workcost.MinLimit
 		l.share = max(min(l.share, w.topDemand)*computeCorrection(congestion), min(w.topDemand/workcost.InitialLimit, 1))
 	case l.isSaturated:
-		l.share = min(l.share*computeCorrection(congestion), max(2*w.topDemand, workcost.InitialLimit))
+		l.share = min(l.share*min(computeCorrection(congestion), maxSaturatedGrowth), max(2*w.topDemand, l.share))
 	default:
-		growth := min(max(divide(targetQueueingDelay, l.lastWindowDelay), 1.1), 2)
-		l.share = min(l.share*growth, 2*w.topDemand)
+		referenceDelay := targetQueueingDelay
+		if w.demand > highDemand {
+			referenceDelay = busyQueueingDelay
+		}
+		growth := min(max(divide(referenceDelay, l.lastWindowDelay), 1.1), 2)
+		l.share, l.burstLimit = min(l.share*growth, 2*w.topDemand), min(l.burstLimit*growth, workcost.InitialLimit)
 	}
 }
