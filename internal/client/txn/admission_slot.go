@@ -69,5 +69,9 @@ func (e *Engine) admitTransaction(ctx context.Context, options *Options) (slot s
 	if options.Slot != nil {
 		return 0, nil
 	}
+	if options.MaxQueueDelay > 0 {
+		arrivedAt := e.runtime.GetMonotonicTime()
+		defer func() { options.queuedFor = e.runtime.GetMonotonicTime() - arrivedAt }()
+	}
 	return e.getAdmission(options).admit(ctx, e.runtime, options.getMaxQueueDelay())
 }

@@ -232,8 +232,11 @@ func (t *Ticket) leaveWindow(clock Runtime) {
 func (t *Tx) waitForWindow() error {
 	defer t.trace.setPhase(t.trace.enterPhase(phaseQueue))
 	t.releaseSlot()
-	window := t.ticket.fullWindow
-	id, err := window.admit(t.ctx, t.engine.runtime, t.options.MaxQueueDelay)
+	window, maxDelay := t.ticket.fullWindow, t.options.MaxQueueDelay
+	if maxDelay > 0 { // it covers both of the client's queues
+		maxDelay = max(maxDelay-t.options.queuedFor, time.Millisecond)
+	}
+	id, err := window.admit(t.ctx, t.engine.runtime, maxDelay)
 	if err == nil {
 		t.resumeSlot()
 		t.ticket.holdSlot(window, id)

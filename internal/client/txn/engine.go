@@ -55,6 +55,8 @@ type Options struct {
 	IsTraced bool
 	// Name identifies the transaction to the client's observers.
 	Name string
+
+	queuedFor time.Duration // in the client's admission; only measured with a MaxQueueDelay
 }
 
 // getMaxQueueDelay returns 0 for the default of a foreground transaction. Background work is meant to wait.
