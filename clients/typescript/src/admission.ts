@@ -3,7 +3,7 @@ import { QGraphError } from "./errors.js";
 import { chooseMaxQueueDelayMs, QueueLimiter } from "./queuedelay.js";
 import type { Request, Response } from "./wire.js";
 
-// This is a port of internal/client/txn/admission.go, which explains the constants.
+// This is a port of internal/client/txn/admission.go and admission_default.go, which explain the constants.
 const initialLimit = 64;
 const unstatedLimit = 1024;
 const sequenceModulus = 1 << 14;
@@ -11,6 +11,8 @@ const limitLifetimeMs = 25;
 const silenceTimeoutMs = 100;
 const settlingMs = 1000;
 const maxQueueLength = 1 << 16;
+const lastingDelayDivisor = 12;
+const shortQueueDurationMs = 10_000;
 
 interface Waiter {
   readonly arrivedAtMs: number;
@@ -21,6 +23,31 @@ interface Waiter {
 
 function newOverloadError(): QGraphError {
   return new QGraphError("overloaded", "the servers are saturated, and the transaction cannot start within its maxQueueDelayMs");
+}
+
+/** Caps a queue while its refusals continue. */
+class LastingOverload {
+  limiter = new QueueLimiter();
+  #firstRefusalAtMs = 0;
+  #lastRefusalAtMs = -Infinity;
+  #limiterEndsAtMs = 0;
+
+  admit(nowMs: number, timeoutMs: number, length: number): boolean {
+    if (nowMs >= this.#limiterEndsAtMs || this.limiter.admit(nowMs, timeoutMs / lastingDelayDivisor, 0, length)) return true;
+    this.#lastRefusalAtMs = nowMs;
+    return false;
+  }
+
+  /** Follows an arrival with timeoutMs that a queue with startIntervalMs could not have served in time. */
+  recordRefusal(nowMs: number, timeoutMs: number, startIntervalMs: number): void {
+    if (nowMs - this.#lastRefusalAtMs > settlingMs) [this.#firstRefusalAtMs, this.#limiterEndsAtMs] = [nowMs, 0];
+    this.#lastRefusalAtMs = nowMs;
+    if (nowMs - this.#firstRefusalAtMs < settlingMs || nowMs < this.#limiterEndsAtMs) return;
+    const maxDelayMs = timeoutMs / lastingDelayDivisor;
+    this.limiter = new QueueLimiter();
+    this.limiter.recordExpiry(nowMs, maxDelayMs, maxDelayMs / startIntervalMs);
+    this.#limiterEndsAtMs = nowMs + shortQueueDurationMs;
+  }
 }
 
 /** The right of one transaction to run. It expires after settlingMs. */
@@ -54,6 +81,7 @@ export class Admission {
   backgroundLatencyMs = 0;
   readonly #queue = new Set<Waiter>();
   readonly #limiter = new QueueLimiter();
+  readonly #overload = new LastingOverload();
   /** The start of each lease, oldest first. */
   readonly #leases = new Map<Slot, number>();
   #limit = initialLimit;
@@ -71,20 +99,26 @@ export class Admission {
     const nowMs = performance.now();
     const timeoutMs = deadline.getTimeoutMs();
     const maxDelayMs = chooseMaxQueueDelayMs(requestedDelayMs ?? Infinity, timeoutMs);
-    const maxExpectedMs = requestedDelayMs === undefined && timeoutMs > 0 ? timeoutMs / 2 : Infinity;
-    if (this.#queue.size < maxQueueLength && (this.#isBlocked(nowMs, maxDelayMs) || this.#mayJoinQueue(nowMs, maxDelayMs, maxExpectedMs))) {
+    const defaultTimeoutMs = requestedDelayMs === undefined ? timeoutMs : 0;
+    if (this.#queue.size < maxQueueLength && (this.#isBlocked(nowMs, maxDelayMs) || this.#mayJoinQueue(nowMs, maxDelayMs, defaultTimeoutMs))) {
       return this.#waitInQueue(deadline, { arrivedAtMs: nowMs, earlierStartCount: this.#startCount }, maxDelayMs);
     }
     await deadline.sleep(0); // a worker that retries at once would otherwise keep the event loop from reading responses
     throw newOverloadError();
   }
 
-  #mayJoinQueue(nowMs: number, maxDelayMs: number, maxExpectedMs: number): boolean {
+  #mayJoinQueue(nowMs: number, maxDelayMs: number, defaultTimeoutMs: number): boolean {
+    if (defaultTimeoutMs > 0 && !this.#admitByDefault(nowMs, defaultTimeoutMs)) return false;
+    return this.#limiter.admit(nowMs, maxDelayMs, this.#getOldestWaitMs(nowMs), this.#queue.size);
+  }
+
+  #admitByDefault(nowMs: number, timeoutMs: number): boolean {
     const oldestWaitMs = this.#getOldestWaitMs(nowMs);
     const startCount = this.#startCount - (this.#queue.values().next().value?.earlierStartCount ?? this.#startCount);
-    const isMeasured = oldestWaitMs > maxExpectedMs / 2 && startCount > 0;
-    if (isMeasured && (oldestWaitMs / startCount) * this.#queue.size > maxExpectedMs) return false;
-    return this.#limiter.admit(nowMs, maxDelayMs, oldestWaitMs, this.#queue.size);
+    const startIntervalMs = oldestWaitMs > timeoutMs / 4 && startCount > 0 ? oldestWaitMs / startCount : 0;
+    if (startIntervalMs * this.#queue.size <= timeoutMs / 2) return this.#overload.admit(nowMs, timeoutMs, this.#queue.size);
+    this.#overload.recordRefusal(nowMs, timeoutMs, startIntervalMs);
+    return false;
   }
 
   async #waitInQueue(deadline: Deadline, waiter: Waiter, maxDelayMs: number): Promise<Slot> {
@@ -153,6 +187,7 @@ export class Admission {
       this.#queue.delete(waiter);
       this.#startCount++;
       this.#limiter.recordStart(nowMs, nowMs - waiter.arrivedAtMs);
+      this.#overload.limiter.recordStart(nowMs, nowMs - waiter.arrivedAtMs);
       waiter.slot = new Slot(this);
       waiter.wake?.();
     }

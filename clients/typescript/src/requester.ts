@@ -177,9 +177,11 @@ export class Requester {
       // The refusal of a later request would be late, and would waste the work of the earlier ones.
       request.maxQueueDelayMs = chooseMaxQueueDelayMs(this.#hasSentRequest ? Infinity : this.maxQueueDelayMs, deadline.getTimeoutMs());
       this.#hasSentRequest = true;
-      slot?.admission.describeDemand(request);
+      // Another server gets only the requests for its hot objects, which their locks limit. Its grant must limit no others.
+      const admission = connection === sessionServer ? slot?.admission : undefined;
+      admission?.describeDemand(request);
       const response = await deadline.race(connection.call(request, sessionServer.cache));
-      slot?.admission.obeyLimit(response, request.maxQueueDelayMs);
+      admission?.obeyLimit(response, request.maxQueueDelayMs);
       return response;
     }
     request.timeoutMs = deadline.getTimeoutMs();

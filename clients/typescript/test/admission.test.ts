@@ -67,3 +67,26 @@ test("by default a waiter stays past a third of its timeout, and an arrival that
   await assert.rejects(admission.admit(longDeadline, undefined), { code: "overloaded" });
   for (const waiter of waiters) (await waiter).finish();
 });
+
+test("by default an overload that lasts for a second keeps the queue short", async (context) => {
+  let nowMs = 0;
+  context.mock.method(performance, "now", () => nowMs);
+  const { admission, slot } = await createFullAdmission(true);
+  const waitsMs: number[] = [];
+  const transactions: Promise<void>[] = [];
+  const slots = [slot];
+  async function runTransaction(arrivedAtMs: number) {
+    const ownDeadline = new Deadline(3000);
+    const admitted = await admission.admit(ownDeadline, undefined).catch(() => undefined);
+    ownDeadline.dispose();
+    if (admitted) slots.push(admitted), waitsMs.push(nowMs - arrivedAtMs);
+  }
+  for (; nowMs < 6000 || slots.length > 0; nowMs += 20) {
+    admission.obeyLimit(create(ResponseSchema, { transactionLimit: 1, isSaturated: true }), 0);
+    if (nowMs < 6000) transactions.push(runTransaction(nowMs), runTransaction(nowMs));
+    slots.pop()?.finish();
+    await new Promise(setImmediate);
+  }
+  await Promise.all(transactions);
+  assert.ok(waitsMs.at(-1)! <= 250, `the last transaction waited ${waitsMs.at(-1)} ms, expected at most 250`);
+});
