@@ -3,6 +3,7 @@ package txn
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -21,7 +22,8 @@ import (
 const (
 	// A saturated server gets a window if the median grant is over outlierFactor times its own.
 	outlierFactor = 2
-	// minWindowLimit absorbs the random bursts of a client whose share of a server is about one transaction.
+	// minWindowLimit absorbs the random bursts of a client whose share of a server is about one transaction. It does
+	// not apply while most servers are saturated, when it could be most of the client's limit.
 	minWindowLimit = 4
 	// medianLifetime is the time between two computations of the median grant of several servers.
 	medianLifetime = limitLifetime / 5
@@ -31,6 +33,9 @@ const (
 
 // ErrWindowFull is the result of a request that was not sent, because its transaction must first wait in a window.
 var ErrWindowFull = errors.New("the window of the request's server is full")
+
+var errNotAdmittedToWindow = fmt.Errorf(
+	"%w: a server that the transaction needs is saturated, and cannot take it within its maximum queue delay", ErrOverloaded)
 
 // serverGrant is the last limit that one server has granted.
 type serverGrant struct {
@@ -46,6 +51,9 @@ type serverGrant struct {
 type serverWindow struct {
 	*admission
 	fraction atomic.Uint64 // the math.Float64bits of that server's fraction of the responses
+	// While most servers are saturated, the client's own limit protects that one from the transactions that began elsewhere.
+	// Their reads would become stale in the window's queue, and no server could spare the capacity for their reruns.
+	admitsStarted atomic.Bool
 }
 
 // grantTable has the grants of the servers that have responded recently. The zero value is empty.
@@ -150,7 +158,12 @@ func (g *grantTable) updateWindowLocked(now time.Duration, grant *serverGrant) {
 	}
 	fraction := grant.responseCount / g.responseCount
 	grant.window.fraction.Store(math.Float64bits(fraction))
-	grant.window.obeyLimit(now, max(int64(math.Ceil(float64(grant.limit)*fraction)), minWindowLimit), grant.isSaturated)
+	grant.window.admitsStarted.Store(g.isMostSaturated)
+	limit := int64(math.Ceil(float64(grant.limit) * fraction))
+	if !g.isMostSaturated {
+		limit = max(limit, minWindowLimit)
+	}
+	grant.window.obeyLimit(now, limit, grant.isSaturated)
 }
 
 func (g *grantTable) removeWindowLocked(grant *serverGrant) {
@@ -188,6 +201,7 @@ type Ticket struct {
 	server  uint32 // of the last request
 	// A transaction enters one window at most. A later wait would make its reads stale again, in every run.
 	hasEntered bool
+	hasStarted bool          // a server has answered one of its requests
 	isExempt   bool          // for the current request
 	fullWindow *serverWindow // the cause of the last ErrWindowFull
 	heldSlot   atomic.Pointer[windowSlot]
@@ -204,8 +218,12 @@ func (t *Ticket) EnterWindow(server uint32, request *wire.Request) error {
 	if window == nil {
 		return nil
 	}
-	if !t.hasEntered && !t.isExempt {
-		id := window.tryAdmit(t.runtime.GetMonotonicTime())
+	switch now := t.runtime.GetMonotonicTime(); {
+	case t.hasEntered || t.isExempt:
+	case t.hasStarted && window.admitsStarted.Load():
+		t.holdSlot(window, window.resume(now))
+	default:
+		id := window.tryAdmit(now)
 		if id == 0 {
 			t.fullWindow = window
 			return ErrWindowFull
@@ -237,9 +255,12 @@ func (t *Tx) waitForWindow() error {
 		maxDelay = max(maxDelay-t.options.queuedFor, time.Millisecond)
 	}
 	id, err := window.admit(t.ctx, t.engine.runtime, maxDelay)
-	if err == nil {
-		t.resumeSlot()
-		t.ticket.holdSlot(window, id)
+	if errors.Is(err, errNotAdmitted) {
+		return errNotAdmittedToWindow
+	} else if err != nil {
+		return err
 	}
-	return err
+	t.resumeSlot()
+	t.ticket.holdSlot(window, id)
+	return nil
 }
