@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"context"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/queuedelay"
@@ -26,6 +27,10 @@ type lastingOverload struct {
 	limiterEndsAt                 time.Duration
 }
 
+func (o *lastingOverload) isRefusing(now time.Duration) bool {
+	return o.lastRefusalAt != 0 && now-o.lastRefusalAt <= timeouts.Settling
+}
+
 // admit reports whether an arrival with timeout may join a queue of length waiters.
 func (o *lastingOverload) admit(now, timeout time.Duration, length int) bool {
 	if now >= o.limiterEndsAt || o.limiter.Admit(now, timeout/lastingDelayDivisor, 0, length) {
@@ -37,7 +42,7 @@ func (o *lastingOverload) admit(now, timeout time.Duration, length int) bool {
 
 // recordRefusal follows an arrival with timeout that a queue with startInterval could not have served in time.
 func (o *lastingOverload) recordRefusal(now, timeout, startInterval time.Duration) {
-	if o.lastRefusalAt == 0 || now-o.lastRefusalAt > timeouts.Settling {
+	if !o.isRefusing(now) {
 		o.firstRefusalAt, o.limiterEndsAt = now, 0
 	}
 	if o.lastRefusalAt = now; now-o.firstRefusalAt >= timeouts.Settling && now >= o.limiterEndsAt {
@@ -45,6 +50,17 @@ func (o *lastingOverload) recordRefusal(now, timeout, startInterval time.Duratio
 		o.limiter, o.limiterEndsAt = queuedelay.Limiter{}, now+shortQueueDuration
 		o.limiter.RecordExpiry(now, maxDelay, int(maxDelay/startInterval))
 	}
+}
+
+// chooseOverloadDelay returns the maximum delay in a window for a transaction that has passed a, or 0 for the default.
+// While a refuses arrivals, a window need not find out for itself that the load is no burst.
+func (a *admission) chooseOverloadDelay(ctx context.Context, runtime Runtime) time.Duration {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if remaining, hasDeadline := runtime.GetRemainingTime(ctx); hasDeadline && a.overload.isRefusing(runtime.GetMonotonicTime()) {
+		return remaining / lastingDelayDivisor
+	}
+	return 0
 }
 
 // admitByDefaultLocked reports whether an arrival with timeout may join the queue. It measures the rate over the wait of
@@ -63,13 +79,13 @@ func (a *admission) admitByDefaultLocked(now, timeout time.Duration) bool {
 	return a.overload.admit(now, timeout, a.queue.Len())
 }
 
-// refuseLateWaitersLocked refuses the newest waiters that would expire at startInterval. They have joined before the rate
-// was known. Only a refused arrival ends a few, so a burst that has ended keeps its chance of a higher rate.
+// refuseLateWaitersLocked refuses the newest waiters that would expire at 7/8 of the measured rate. They have
+// joined before it was known. Only a refused arrival ends a few, so a burst that has ended keeps its chance of a higher rate.
 func (a *admission) refuseLateWaitersLocked(now, startInterval time.Duration) {
 	const waitersPerArrival = 4
 	for range waitersPerArrival {
 		newest := a.queue.Back()
-		if newest == nil || now+startInterval*time.Duration(a.queue.Len()) <= newest.Value.(*admissionWaiter).expiresAt {
+		if newest == nil || startInterval*time.Duration(a.queue.Len()) <= (newest.Value.(*admissionWaiter).expiresAt-now)/8*7 {
 			return
 		}
 		a.failWaiterLocked(newest, errNotAdmitted)

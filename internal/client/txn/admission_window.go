@@ -253,6 +253,8 @@ func (t *Tx) waitForWindow() error {
 	window, maxDelay := t.ticket.fullWindow, t.options.MaxQueueDelay
 	if maxDelay > 0 { // it covers both of the client's queues
 		maxDelay = max(maxDelay-t.options.queuedFor, time.Millisecond)
+	} else {
+		maxDelay = t.admission.chooseOverloadDelay(t.ctx, t.engine.runtime)
 	}
 	id, err := window.admit(t.ctx, t.engine.runtime, maxDelay)
 	if errors.Is(err, errNotAdmitted) {
