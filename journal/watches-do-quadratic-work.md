@@ -1,42 +1,40 @@
-# Watches do quadratic work on the event loop (open)
+# Watches did quadratic work on the event loop
 
 A model-run test found it.
 
-## How it shows
+## How it showed
 
 | | trigger | effect on real processes |
 |---|---|---|
-| 1 | The leader of 100,000 watched keys of one tag pauses for 1 s. | Each new leader becomes slow, and hands over. The elections do not end. |
-| 2 | A client with 20,000 watches of the same 20 keys closes. | Its server stalls for 4.4 s. |
-| 3 | A commit of 9,000 watched objects is undecided for 0.5 s, beside 3,000 watchers of other keys of the tag. | Their server stalls for seconds. |
-| 4 | A server restarts beside 800,000 watched keys. | The watchers of its shards get no frame for 10 s. |
-| 5 | 7,000 short-lived clients read the same 70 keys. | Each read gets slower, and views stall for over 1 s. |
+| 1 | The leader of 100,000 watched keys of one tag pauses for 1 s. | Each new leader became slow, and handed over. The elections did not end. |
+| 2 | A client with 20,000 watches of the same 20 keys closes. | Its server stalled for 4.4 s, and hundreds of another client's commits failed. |
+| 3 | A commit of 9,000 watched objects is undecided for 0.5 s, beside 3,000 watchers of other keys of the tag. | Their server stalled for seconds, and 758 to 2,653 of 3,000 commits failed. |
+| 4 | A server restarts beside 800,000 watched keys. | The watchers of its shards got no frame for 10 s. |
+| 5 | 7,000 short-lived clients read the same 70 keys. | The cost per client doubled, and views stalled for over 1 s. |
 
-A sixth place, the scan of all targets when a stream leaves a shard, was removed by `streamTable`.
+Rows 1 and 4 are [the leader's](watches-at-a-new-leader.md). This page is about the session server.
 
-## Cause
+## Causes and fixes
 
-1. `answerQuestions` answers about 450 questions per tick, and `dropQuestions` then looks up every remaining one.
-2. `targetTable.remove` searches and shifts a slice of all subscribers of a key, and `CloseClient` closes every watch in one iteration.
-3. `findFrontier` calls `part.covers`, a linear search, for each lock of the shard, each time it serves a watcher.
-4. This one is linear, but slow: `storageReadCost` allows about 100 reads per tick, even on an idle disk, and a watcher waits for all its keys.
-5. `subscription.Table.Subscribe` visits all subscribers of a key, and `CloseSession` leaves a session's entries there.
+| | cause | fix | afterwards, one run |
+|---|---|---|---|
+| 2 | A removal searched and shifted all subscribers of its key, and one iteration closed every watch. | A key with over 32 subscribers gets an index of them. A close ends the watch at once, and a tick removes about 1,500 subscriptions of closed watches and live queries. | No failure or election; the slowest commit took 71 ms. |
+| 3 | A watcher's frontier compared each lock of a shard with each of its keys. A live range scanned all locks too. | The locks are sorted once per push, and a key, prefix or range visits only its own. | No failure; the slowest commit took 438 ms, with the pause of 500. |
+| 5 | All subscribers of a key shared one run of a linear-probing table, and closed sessions stayed there. | Those after the first 16 go to a table of that key. After a close, each tick sweeps 2,048 slots until none is left. | 1.63 to 1.71 ms of CPU per client; the slowest view took 60 ms. |
 
-## Next idea
+Reading found the same shape in waits: an invalidation sorted and woke all waits for its key. They are now a list, of which a tick wakes 2,048.
 
-1. Drop only the visited prefix. With that trial patch, the elections ended within 4 s.
-2. Remove a subscriber in constant time, and pace closes as opens are.
-3. Look up the watcher's keys among the locks, as `findKeyLocks` does for live queries.
-4. Limit the reads in progress, instead of those per tick.
-5. Remove the subscriptions of a closed session.
+**Not built.** An index for every key would cost a map per watched key. A list of each session's cache subscriptions would make a close exact, but costs every read a second entry and every invalidation a removal.
 
-## Test
+**Cost.** A closed watch counts towards the server's memory for watches until its subscriptions are removed, at 150,000 a second.
 
-All are expected to fail. The last is in the simulator, and the others in package `watch`. Tests 2 and 3 compare their thread's CPU time, because no test can count the steps of
-those searches. Their ratios were 100 or more, where 10 and 20 are allowed.
+**What remains.** `CloseClient` still marks all of a client's watches in one iteration. The table of cache subscriptions still doubles in one step. Neither was measured by itself.
 
-1. `TestTickInspectsABoundedNumberOfQuestions`
-2. `TestRemovalOfASubscriberDoesNotDependOnTheOthersOfItsKey`
-3. `TestFrontierDoesNotCostLocksTimesKeys`
-4. `TestLeaderWithAColdCacheAnswersAsFastAsItsDiskAllows`
-5. `TestClosedSessionsLeaveNoSubscriptionsOfPopularKeys`
+## Tests
+
+The first two compare their thread's CPU time, because no test can count the steps of those searches.
+
+- `TestRemovalOfASubscriberDoesNotDependOnTheOthersOfItsKey`, `TestFrontierDoesNotCostLocksTimesKeys` and `TestClosedClientIsUnsubscribedInBoundedSteps` in package `watch`
+- `TestSubscribersOfOneKeyShareABoundedNumberOfSlots` and `TestSweepRemovesOnlyClosedSubscribersInBoundedSteps` in package `subscription`
+- `TestWaitsForOneKeyAreWokenInOrderAndInBoundedSteps` in package `waits`
+- the simulator's `TestClosedSessionsLeaveNoSubscriptionsOfPopularKeys`

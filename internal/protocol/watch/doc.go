@@ -19,8 +19,8 @@
 // every leader closes a time, and pushes it with the committed writes and the undecided ones. The session server sends
 // a watcher the changes below the lowest resolved time of its shards. A push without changes goes through one relay per
 // 32 servers, which passes on those of all leaders together. It counts only if its receiver has the direct push before
-// it (relay.go). The frames of one tick are spread over its flushes, and carry the invalidations of a client that only
-// watches.
+// it (relay.go). A push wakes the watchers that wait for it, and each flush serves a few (scheduling.go). Their frames carry
+// the invalidations of a client that only watches. A slow client's backlog keeps only the last change of each key.
 //
 // A client loads its keys with ordinary reads, at the start and after a dropped backlog. It shows its copies only at a
 // cut past its session server's clock at the end of those reads. Watches never validate, lock or delay a commit. A
