@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -18,9 +19,10 @@ const (
 	overlapScore    = 3
 	minSharingScore = 3 * overlapScore
 	maxOverlapScore = 16 * overlapScore
-	// A larger group has enough concurrency for separate queues.
-	maxGroupKeys        = 128
-	maxGroupedKeys      = 8 * maxGroupKeys
+	// Over maxGroupedKeys have enough concurrency for separate queues. They are counted anew after groupLifetime.
+	maxGroupedKeys = 128
+	groupLifetime  = 10 * time.Second
+	// In one queue the functions run in turn, so they must take much less time than the round trips that it saves.
 	minRunsPerRoundTrip = 4
 )
 
@@ -28,9 +30,9 @@ const (
 type lockGroups struct {
 	score int
 	// waiting has the last waiting request that writes each contended key, by the key's hash.
-	waiting map[uint64]*groupRequest
-	// byHash is empty while score is 0.
+	waiting       map[uint64]*groupRequest
 	byHash        map[uint64]*groupKey
+	expiresAt     time.Duration // of byHash
 	redirectCount int
 }
 
@@ -48,10 +50,8 @@ type groupKey struct {
 	hash     uint64
 	location uint32
 	parent   *groupKey // nil for a root
+	queue    *groupKey // of a root: the key that its group shares
 
-	// These describe the group of a root.
-	keyCount       int
-	queue          *groupKey
 	redirectNumber int // of the last redirect to key
 }
 
@@ -69,7 +69,7 @@ func (k *groupKey) merge(other *groupKey) *groupKey {
 	if k == nil || k == other {
 		return other
 	}
-	other.parent, k.keyCount = k, k.keyCount+other.keyCount
+	other.parent = k
 	if cmp.Or(cmp.Compare(k.queue.redirectNumber, other.queue.redirectNumber), cmp.Compare(other.queue.hash, k.queue.hash)) < 0 {
 		k.queue = other.queue
 	}
@@ -77,7 +77,7 @@ func (k *groupKey) merge(other *groupKey) *groupKey {
 }
 
 // addRequest records a request for entries until removeRequest.
-func (g *lockGroups) addRequest(entries []entry, queueHash uint64) *groupRequest {
+func (g *lockGroups) addRequest(entries []entry, queueHash uint64, now time.Duration) *groupRequest {
 	request, isOverlapping := &groupRequest{queueHash: queueHash}, false
 	if g.waiting == nil {
 		g.waiting = map[uint64]*groupRequest{}
@@ -92,24 +92,27 @@ func (g *lockGroups) addRequest(entries []entry, queueHash uint64) *groupRequest
 	if g.score = max(g.score-1, 0); isOverlapping {
 		g.score = min(g.score+1+overlapScore, maxOverlapScore)
 	}
-	if g.score == 0 || len(g.byHash) > maxGroupedKeys {
-		g.byHash, g.score = nil, 0
-	} else if root := g.joinKeys(entries); root != nil && g.score >= minSharingScore && root.keyCount <= maxGroupKeys {
-		request.sharedKey, request.sharedLocation = root.queue.key, root.queue.location
+	if now >= g.expiresAt && (g.score == 0 || len(g.byHash) > maxGroupedKeys) {
+		g.byHash = nil
+	}
+	if g.score > 0 && len(g.byHash) <= maxGroupedKeys {
+		if root := g.joinKeys(entries, now); root != nil && g.score >= minSharingScore {
+			request.sharedKey, request.sharedLocation = root.queue.key, root.queue.location
+		}
 	}
 	return request
 }
 
 // joinKeys returns the root of the group that has all contended keys of entries, or nil if there is none.
-func (g *lockGroups) joinKeys(entries []entry) (root *groupKey) {
+func (g *lockGroups) joinKeys(entries []entry, now time.Duration) (root *groupKey) {
 	if g.byHash == nil {
-		g.byHash = map[uint64]*groupKey{}
+		g.byHash, g.expiresAt = map[uint64]*groupKey{}, now+groupLifetime
 	}
 	for i := range entries {
 		if e := &entries[i]; isContended(e) {
 			k := g.byHash[e.hash]
 			if k == nil {
-				k = &groupKey{key: strings.Clone(e.key), hash: e.hash, keyCount: 1}
+				k = &groupKey{key: strings.Clone(e.key), hash: e.hash}
 				k.queue, g.byHash[e.hash] = k, k
 			}
 			k.location, root = wire.EncodeLocation(e.getShard()), root.merge(k.findRoot())
@@ -142,11 +145,10 @@ func (t *Tx) joinGroup(request *wire.LockRequest) (leaveGroup func()) {
 	defer counts.mutex.Unlock()
 	location, queueHash := counts.chooseQueueLocked(state.entries)
 	t.lockLocation = cmp.Or(location, locateWrittenScan(state.scans, state.entries))
-	// In one queue the functions run in turn, so that gains only if they take less time than their round trips.
 	if state.runsAlone || len(state.entries) >= wideLockedReads || len(state.ranges) > 0 || request.RunUs > request.RoundTripUs/minRunsPerRoundTrip {
 		return func() {}
 	}
-	member := counts.groups.addRequest(state.entries, queueHash)
+	member := counts.groups.addRequest(state.entries, queueHash, t.engine.runtime.GetMonotonicTime())
 	if member.sharedKey != "" {
 		member.addSharedKey(request)
 		t.lockLocation = member.sharedLocation

@@ -3,9 +3,11 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
 
@@ -75,4 +77,24 @@ func TestPausedClientHoldsALockForOneLease(t *testing.T) {
 	updates := c.startRewrites("busy", 20, time.Second)
 	c.advance(20 * time.Second)
 	c.expectCommits(updates, time.Second)
+}
+
+// The leader reads the key from its storage before it answers, and the release arrives during that read.
+func TestLockThatIsReleasedDuringItsLoadIsNotGranted(t *testing.T) {
+	t.Parallel()
+	const shard = 0
+	c := startDepotClusterWith(t, hotRoundTrip, 5, 1)
+	key := c.findKeyWithPrefix("busy", shard)
+	c.editPeerBatch = func(_ *server, batch *wire.PeerBatch) {
+		lock := &wire.ShardLock{Transaction: c.random.Uint64(), Keys: []string{key}, Part: &wire.Part{Reads: []*wire.Read{{Key: key}}}}
+		request := &wire.ShardRequest{Id: lock.Transaction, Shard: shard, Lock: lock}
+		batch.Messages = slices.Clone(batch.Messages)
+		wire.MustEncode(request.MarshalToSizedBufferVT(batch.ReserveMessage(wire.KindShardRequest, request.SizeVT())))
+		batch.Releases = append(batch.Releases, &wire.ShardRelease{Shard: shard, Release: &wire.Release{Transaction: lock.Transaction}})
+	}
+	c.advance(100 * time.Millisecond)
+	c.editPeerBatch = nil
+	update := c.startOnce("update", rewriteObjects([]string{key}))
+	c.advance(time.Second)
+	c.expectCommits(update, 100*time.Millisecond)
 }

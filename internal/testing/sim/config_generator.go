@@ -20,7 +20,7 @@ type generatorConfig struct {
 	sendsDeadlines bool
 	// restartsCalls makes a quarter of the calls end their runs at reads, as when the sandbox has few free instances.
 	restartsCalls bool
-	checksMemory   bool
+	checksMemory  bool
 	// usesPrincipalPrefix gives clients the idempotency prefix that a server would.
 	usesPrincipalPrefix bool
 	// reusesCounters enables counterCopies.
