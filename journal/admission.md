@@ -91,13 +91,9 @@ So with hundreds of small clients, which queue in the servers, 84 of 16,000 refu
 
 On 120 machines, while 30,000 sessions moved to their leaders, about 17% of the calls were refused, and no counter showed it. All calls on a server share one client, the worker. A saturated server lowers
 every client's limit equally, which slows no client that runs one transaction, so the worker's fell to 2. The simulator reproduced that with 600 small clients: 388 of 4,000 calls were refused, and no other transaction.
-The worker now always runs 32, and none is. A busy server also moves no session, and refused calls count in `qgraph_overload_refusals_total`. That this was the cause on the machines is inferred, not observed.
+With a minimum of 32, none was. The worker now has [a limit of its own](call-admission.md). A busy server also moves no session, and refused calls count in `qgraph_overload_refusals_total`. That this was the cause on the machines is inferred, not observed.
 
 ## Open
 
-- Calls have no limit in their client. At 7.5 times the capacity, with 16 KiB writes, their refusals take up to 0.5 s in the first half second, although the worker's queue holds them for 25 ms. A log
-  of the worker's limit showed the cause. Commits then take longer than that delay, and no server has reported saturation yet, so the slots count as blocked and every expired waiter starts: 392 ran at once.
-  Without that rule for the worker, the refusals' p99 was 118 ms instead of 330 to 455, and under 100 only with its limit also held at 64. Applying the rule only after a transaction that was faster than the delay
-  gave 108 to 206 ms on four seeds. Neither was kept: both refuse transactions that are only slow, on servers that are idle. An exact rule needs a report of saturation within one iteration.
 - A client still obeys the lowest grant of all servers, and not that of its first key's leader, which it cannot know before the function runs.
 - Requests that wait for a leader share one budget, not one per shard. Its excess is retried, not refused.

@@ -1,4 +1,4 @@
-# Large commits for a lost shard get healthy shards refused (open)
+# Large commits for a lost shard got healthy shards refused
 
 A model-run test found it.
 
@@ -10,10 +10,10 @@ One client writes 200 values of 100 KiB a second through one server, and their s
 
 `route.Table.Park` limits the requests that wait for a leader by their count only. Their bytes stay in the budget that `checkBudgets` applies to all requests.
 
-## Next idea
+## Fix
 
-Give parked requests at most half of the bytes too.
+Parked requests get at most half of the bytes too, and the excess is retried. A session server also parks a commit that it forwards while a shard has no leader, because the bytes stay in its own budget.
 
 ## Test
 
-The simulator's `TestLargeCommitsForALostShardCauseNoRefusalOnAHealthyShard`, which is expected to fail. It passes with as many small writes.
+The simulator's `TestLargeCommitsForALostShardCauseNoRefusalOnAHealthyShard`. It does not cover a forwarded commit.

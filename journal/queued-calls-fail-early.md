@@ -1,4 +1,4 @@
-# Queued calls fail long before their timeout (open)
+# Queued calls failed long before their timeout
 
 A model-run test found it.
 
@@ -16,14 +16,16 @@ Both are from reading the code.
 1. `longestRunTime` times `Function.Run`, which includes the waits for a run slot, an instance and a heavy slot. `convertError` takes over 9 s for the function's own excess.
 2. `CallRequest.GetTimeout` caps the timeout at `MaxCallTime`, and every queue delay derives from that. The client takes the refusal as final.
 
-## Next idea
+## Fix
 
-1. Subtract the waits for slots.
-2. Let the client repeat a call that was refused only because of the cap.
+1. The waits for slots do not count. All 200 calls commit.
+2. If a call's maximum queue delay exceeds the 5 s that a server accepts, the Go client repeats it after a refusal, until that delay has passed. By default that takes a timeout of over 15 s.
 
-## Test
+With pauses of up to 1 s, only 564 of the 1,000 calls committed, probably because each runs once before the object's queue refuses it. With pauses from 2.5 to 20 s all do, but in 70 s, for 15 s of work.
 
-These tests are expected to fail. Each first passes with a short wait.
+**Cost.** A call with a long timeout learns of an overload only after a third of it. The TypeScript and Python clients do not repeat such a call.
+
+## Tests
 
 1. The sandbox's `TestCallThatOnlyWaitsForARunSlotIsNotTooLarge`
 2. The simulator's `TestBurstOfCallsThatFitsItsTimeoutIsNotRefused`

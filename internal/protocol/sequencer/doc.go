@@ -30,8 +30,8 @@
 // A call that scans, uses counters, edits references or computes for 5 ms is an ordinary transaction too. To the queue
 // it is one more writer.
 //
-// Calls pass the worker's admission, as any client's transactions do. One that joins a queue of eight or more holds no
-// slot. A queue refuses a call once that has waited for its maximum queue delay, or has a third of its timeout left. It
+// Calls pass the worker's admission first. One that joins a queue of eight or more holds no slot there.
+// A queue refuses a call once that has waited for its maximum queue delay, or has a third of its timeout left. It
 // refuses an arrival at once if its oldest call has waited for longer than that delay, or if 2,000 calls wait. The default
 // delay is a third of the timeout, and applies only to a call that arrives behind a full batch.
 //
