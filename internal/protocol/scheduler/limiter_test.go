@@ -1,0 +1,39 @@
+package scheduler
+
+import (
+	"testing"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/base/workcost"
+)
+
+// Long iterations saturate the server for a while. Each client may have a backlog, so no limit may jump afterwards.
+func TestLimitsOfManyClientsRiseGraduallyAfterSaturation(t *testing.T) {
+	const clientCount, saturatedDuration = 64, 2 * time.Second
+	s, clients, limits := New(), make([]*Client, clientCount), make([]uint32, clientCount)
+	for index := range clients {
+		clients[index], limits[index] = s.NewClient("", ""), workcost.MinLimit
+	}
+	for sequence, now := uint32(1), time.Duration(0); now < 3*saturatedDuration; sequence++ {
+		if now += 2 * time.Millisecond; now < saturatedDuration {
+			now += 2 * targetQueueingDelay
+		}
+		for _, client := range clients {
+			s.CountInput()
+			client.RecordRequest(&wire.Request{RunningCount: workcost.MinLimit, Sequence: sequence}, 0)
+		}
+		s.Run(now, 0)
+		s.Tick(0)
+		for index, client := range clients {
+			var response wire.Response
+			if client.WriteLimit(&response); now > saturatedDuration && response.TransactionLimit > limits[index]*5/4+workcost.MinLimit {
+				t.Fatalf("after %v a limit rises from %d to %d, expected a quarter at most", now, limits[index], response.TransactionLimit)
+			}
+			limits[index] = response.TransactionLimit
+		}
+	}
+	if limits[0] < workcost.InitialLimit {
+		t.Errorf("the limit has recovered to %d, expected %d", limits[0], workcost.InitialLimit)
+	}
+}
