@@ -1,7 +1,7 @@
 # Conflicts as a sign of congestion
 
 **Problem.** Twenty machines of 4 cores committed 38,000 to 51,000 reassignments a second with equally hot depots, while each server used under one core. A typical request of a closed loop of 8,192 spent 164 of its 196 ms
-in its client's [admission](admission.md) queue. A server lowers the clients' limits when over 1.5% of its commits conflict and its event loop has a delay of 0.7 ms. Each server did so for a fifth of the time, and a client obeys the lowest limit.
+in its client's [admission](admission.md) queue. A server lowers the clients' limits when over 1.5% of its commits conflict and its event loop has a delay of 0.7 ms. Each server did so for a fifth of the time, and a client obeyed the lowest limit.
 
 ## Options
 
@@ -22,12 +22,12 @@ The last column is of `qgraph bench overload --groups --pin-servers 0-2 --server
 **The strict rule stays.** A milder one gains a third or more on large clusters, but a small, overloaded cluster then often falls into a state with 1.6 to 2.4 runs per commit, and loses half of its goodput. The strict rule did that once in nine runs, and three times in twelve on the same kind of machines before.
 
 **What stands in the way.** One signal serves two cases. On a slow network, conflicts come from long transactions while cores are idle. On saturated cores, they displace useful work. The loop's delay separates these badly, because stolen time and bursts of packets lengthen it too.
-The next idea is to weigh conflicts by the loop's measured busy time, and to limit a client per server instead of by the lowest grant. Without any limit the rate was still under 90,000, with the tunnels at 1.3 cores per machine.
+The next idea is to weigh conflicts by the loop's measured busy time. A client now obeys [the median grant, and a window per saturated server](slow-server-limits-all-transactions.md). Without any limit the rate was still under 90,000, with the tunnels at 1.3 cores per machine.
 
 ## One server's refusal stopped a whole client
 
 In the runs with a milder rule, 785 refusals by servers came with 835,000 by clients. A single refusal capped the client's queue at no waiter for a second, whichever servers its other transactions needed.
-Now that takes a majority of the recent responses. This was not timed by itself. Clients still refuse in bursts when transactions that wait for one slow server hold all their slots.
+Now that takes a majority of the recent responses. This was not timed by itself.
 
 ## A collapse that was the driver's
 

@@ -18,21 +18,22 @@
 // Foreground work is the small requests. Optimistic transactions conflict more as their number grows, so servers limit
 // it:
 //
-//  1. A server measures the queueing delay of its event loop.
+//  1. A server measures the queueing delay of its event loop. Stalls between short iterations do not count.
 //  2. Each response grants its client a number of concurrent transactions. A server's grants shrink while its own delay
 //     exceeds 8 ms, or while it is busy and over 1.5% of its commits conflict. Clients get equal shares. Delay always
-//     leaves 32 transactions per server, and conflicts 64. A server that gets under an eighth of a client's requests
-//     lowers its grant only in proportion (limiter.go).
-//  3. The client obeys the lowest grant, and queues the excess before its first read (client/txn/admission.go). A
-//     transaction holds no slot while it waits for an advisory lock, or after a second. If one finds that no shard is
-//     reachable, the waiting ones get its error, and so does the excess of the next 250 ms.
+//     leaves 32 transactions per server, and conflicts 64 (limiter.go).
+//  3. The client obeys the median grant, and queues the excess before its first read (client/txn/admission.go). A
+//     saturated server with a much lower grant limits only the transactions that need it (admission_window.go). A
+//     transaction holds no slot while it waits for such a server or an advisory lock, or after a second. If one finds
+//     that no shard is reachable, the waiting ones get its error, and so does the excess of the next 250 ms.
 //  4. A flush starts only as many requests as keep it under 32 ms. The others wait (gate.go).
 //
 // Both queues have one rule (base/queuedelay). A waiter expires at its caller's maximum queue delay, and an arrival is
 // refused if the oldest waiter is older than that. An expiry also caps the queue at its current length, so further
 // refusals need no wait. The cap then follows the measured waits, towards three quarters of the maximum. Without a
 // stated maximum, a client also refuses an arrival whose wait would exceed half of its timeout, at the rate that the
-// queue has had during its oldest waiter's wait.
+// queue has had during its oldest waiter's wait. After a second of that, it keeps the waits under a twelfth of the
+// timeout (client/txn/admission_default.go).
 //
 // # Background work
 //
