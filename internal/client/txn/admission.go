@@ -158,7 +158,7 @@ func (a *admission) mayJoinQueueLocked(now, maxDelay, defaultTimeout time.Durati
 	if oldest := a.queue.Front(); oldest != nil {
 		oldestAge = now - oldest.Value.(*admissionWaiter).arrivedAt
 	}
-	return (defaultTimeout <= 0 || a.admitByDefaultLocked(now, defaultTimeout)) && a.limiter.Admit(now, maxDelay, oldestAge, a.queue.Len())
+	return (defaultTimeout <= 0 || a.admitByDefaultLocked(now, defaultTimeout, oldestAge)) && a.limiter.Admit(now, maxDelay, oldestAge, a.queue.Len())
 }
 
 // isBlockedLocked reports whether the slots are held by transactions that wait for something other than capacity. A waiter

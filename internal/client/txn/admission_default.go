@@ -31,9 +31,9 @@ func (o *lastingOverload) isRefusing(now time.Duration) bool {
 	return o.lastRefusalAt != 0 && now-o.lastRefusalAt <= timeouts.Settling
 }
 
-// admit reports whether an arrival with timeout may join a queue of length waiters.
-func (o *lastingOverload) admit(now, timeout time.Duration, length int) bool {
-	if now >= o.limiterEndsAt || o.limiter.Admit(now, timeout/lastingDelayDivisor, 0, length) {
+// admit reports whether an arrival with timeout may join a queue of length waiters, whose oldest has oldestAge.
+func (o *lastingOverload) admit(now, timeout, oldestAge time.Duration, length int) bool {
+	if now >= o.limiterEndsAt || !o.isRefusing(now) || o.limiter.Admit(now, timeout/lastingDelayDivisor, oldestAge, length) {
 		return true
 	}
 	o.lastRefusalAt = now
@@ -63,20 +63,30 @@ func (a *admission) chooseOverloadDelay(ctx context.Context, runtime Runtime) ti
 	return 0
 }
 
+// recordWindowRefusal follows the refusal of a transaction that had passed a, while most servers are saturated. Such
+// refusals empty the queue of a, although the overload lasts.
+func (a *admission) recordWindowRefusal(ctx context.Context, runtime Runtime) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if remaining, hasDeadline := runtime.GetRemainingTime(ctx); hasDeadline {
+		startInterval := remaining / lastingDelayDivisor / time.Duration(a.queue.Len()+1) // keeps the queue's length
+		a.overload.recordRefusal(runtime.GetMonotonicTime(), remaining, max(startInterval, 1))
+	}
+}
+
 // admitByDefaultLocked reports whether an arrival with timeout may join the queue. It measures the rate over the wait of
 // the oldest waiter, once that is too long to be only a stall or a change of the limit.
-func (a *admission) admitByDefaultLocked(now, timeout time.Duration) bool {
-	if oldest := a.queue.Front(); oldest != nil {
-		waiter := oldest.Value.(*admissionWaiter)
-		if age, startCount := now-waiter.arrivedAt, a.startCount-waiter.earlierStartCount; age > timeout/4 && startCount > 0 {
-			if startInterval := max(age/time.Duration(startCount), 1); startInterval*time.Duration(a.queue.Len()) > timeout/2 {
+func (a *admission) admitByDefaultLocked(now, timeout, oldestAge time.Duration) bool {
+	if oldestAge > timeout/4 {
+		if startCount := a.startCount - a.queue.Front().Value.(*admissionWaiter).earlierStartCount; startCount > 0 {
+			if startInterval := max(oldestAge/time.Duration(startCount), 1); startInterval*time.Duration(a.queue.Len()) > timeout/2 {
 				a.overload.recordRefusal(now, timeout, startInterval)
 				a.refuseLateWaitersLocked(now, startInterval)
 				return false
 			}
 		}
 	}
-	return a.overload.admit(now, timeout, a.queue.Len())
+	return a.overload.admit(now, timeout, oldestAge, a.queue.Len())
 }
 
 // refuseLateWaitersLocked refuses the newest waiters that would expire at 7/8 of the measured rate. They have

@@ -53,7 +53,7 @@ type serverWindow struct {
 	fraction atomic.Uint64 // the math.Float64bits of that server's fraction of the responses
 	// While most servers are saturated, the client's own limit protects that one from the transactions that began elsewhere.
 	// Their reads would become stale in the window's queue, and no server could spare the capacity for their reruns.
-	admitsStarted atomic.Bool
+	isMostSaturated atomic.Bool
 }
 
 // grantTable has the grants of the servers that have responded recently. The zero value is empty.
@@ -158,7 +158,7 @@ func (g *grantTable) updateWindowLocked(now time.Duration, grant *serverGrant) {
 	}
 	fraction := grant.responseCount / g.responseCount
 	grant.window.fraction.Store(math.Float64bits(fraction))
-	grant.window.admitsStarted.Store(g.isMostSaturated)
+	grant.window.isMostSaturated.Store(g.isMostSaturated)
 	limit := int64(math.Ceil(float64(grant.limit) * fraction))
 	if !g.isMostSaturated {
 		limit = max(limit, minWindowLimit)
@@ -220,7 +220,7 @@ func (t *Ticket) EnterWindow(server uint32, request *wire.Request) error {
 	}
 	switch now := t.runtime.GetMonotonicTime(); {
 	case t.hasEntered || t.isExempt:
-	case t.hasStarted && window.admitsStarted.Load():
+	case t.hasStarted && window.isMostSaturated.Load():
 		t.holdSlot(window, window.resume(now))
 	default:
 		id := window.tryAdmit(now)
@@ -258,6 +258,9 @@ func (t *Tx) waitForWindow() error {
 	}
 	id, err := window.admit(t.ctx, t.engine.runtime, maxDelay)
 	if errors.Is(err, errNotAdmitted) {
+		if t.options.MaxQueueDelay <= 0 && window.isMostSaturated.Load() {
+			t.admission.recordWindowRefusal(t.ctx, t.engine.runtime)
+		}
 		return errNotAdmittedToWindow
 	} else if err != nil {
 		return err
