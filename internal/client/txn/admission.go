@@ -54,7 +54,8 @@ type totalOutage struct {
 
 type admissionWaiter struct {
 	arrivedAt, expiresAt time.Duration
-	earlierStartCount    int // the admission's startCount at arrivedAt
+	defaultTimeout       time.Duration // 0 with a MaxQueueDelay, or without a deadline
+	earlierStartCount    int           // the admission's startCount at arrivedAt
 	wake                 chan struct{}
 	// One of these is set when it leaves the queue.
 	slot slotID
@@ -132,7 +133,7 @@ func (a *admission) admit(ctx context.Context, runtime Runtime, requestedDelay t
 	if slot := a.tryAdmit(now); slot != 0 {
 		return slot, nil
 	}
-	var defaultTimeout time.Duration // 0 with a requestedDelay, or without a deadline
+	var defaultTimeout time.Duration
 	if requestedDelay <= 0 {
 		if remaining, hasDeadline := runtime.GetRemainingTime(ctx); hasDeadline {
 			defaultTimeout = remaining
@@ -143,8 +144,9 @@ func (a *admission) admit(ctx context.Context, runtime Runtime, requestedDelay t
 	a.mutex.Lock()
 	if a.queue.Len() < maxQueuedTransactions && (a.isBlockedLocked(now, maxDelay) || a.mayJoinQueueLocked(now, maxDelay, defaultTimeout)) {
 		defer a.mutex.Unlock()
-		return a.waitInQueueLocked(ctx, runtime, now, maxDelay)
+		return a.waitInQueueLocked(ctx, runtime, now, maxDelay, defaultTimeout)
 	}
+	a.refuseLateWaitersLocked(now)
 	a.nextRefusalAt = min(max(a.nextRefusalAt, now-refusalBurstCount*refusalInterval)+refusalInterval, now+min(maxDelay, timeouts.Stall))
 	pause := a.nextRefusalAt - now
 	if a.mutex.Unlock(); pause > 0 {
@@ -177,8 +179,11 @@ func chooseMaxQueueDelay(ctx context.Context, runtime Runtime, requested time.Du
 }
 
 // waitInQueueLocked unlocks the mutex while it sleeps.
-func (a *admission) waitInQueueLocked(ctx context.Context, runtime Runtime, now, maxDelay time.Duration) (_ slotID, err error) {
-	waiter := &admissionWaiter{arrivedAt: now, expiresAt: now + maxDelay, earlierStartCount: a.startCount, wake: make(chan struct{}, 1)}
+func (a *admission) waitInQueueLocked(ctx context.Context, runtime Runtime, now, maxDelay, defaultTimeout time.Duration) (_ slotID, err error) {
+	waiter := &admissionWaiter{
+		arrivedAt: now, expiresAt: now + maxDelay, defaultTimeout: defaultTimeout,
+		earlierStartCount: a.startCount, wake: make(chan struct{}, 1),
+	}
 	element := a.queue.PushBack(waiter)
 	defer a.queue.Remove(element)
 	for {

@@ -74,30 +74,38 @@ func (a *admission) recordWindowRefusal(ctx context.Context, runtime Runtime) {
 	}
 }
 
-// admitByDefaultLocked reports whether an arrival with timeout may join the queue. It measures the rate over the wait of
-// the oldest waiter, once that is too long to be only a stall or a change of the limit.
+// measureStartIntervalLocked returns the mean time between two starts during the wait of the oldest waiter. It returns 0
+// until that is too long, for timeout, to be only a stall or a change of the limit.
+func (a *admission) measureStartIntervalLocked(now, timeout time.Duration) time.Duration {
+	if a.queue.Len() == 0 {
+		return 0
+	}
+	oldest := a.queue.Front().Value.(*admissionWaiter)
+	if age, startCount := now-oldest.arrivedAt, a.startCount-oldest.earlierStartCount; age > timeout/4 && startCount > 0 {
+		return age / time.Duration(startCount)
+	}
+	return 0
+}
+
+// admitByDefaultLocked reports whether an arrival with timeout may join the queue.
 func (a *admission) admitByDefaultLocked(now, timeout, oldestAge time.Duration) bool {
-	if oldestAge > timeout/4 {
-		if startCount := a.startCount - a.queue.Front().Value.(*admissionWaiter).earlierStartCount; startCount > 0 {
-			if startInterval := max(oldestAge/time.Duration(startCount), 1); startInterval*time.Duration(a.queue.Len()) > timeout/2 {
-				a.overload.recordRefusal(now, timeout, startInterval)
-				a.refuseLateWaitersLocked(now, startInterval)
-				return false
-			}
-		}
+	if startInterval := a.measureStartIntervalLocked(now, timeout); startInterval*time.Duration(a.queue.Len()) > timeout/2 {
+		a.overload.recordRefusal(now, timeout, startInterval)
+		return false
 	}
 	return a.overload.admit(now, timeout, oldestAge, a.queue.Len())
 }
 
-// refuseLateWaitersLocked refuses the newest waiters that would expire at 7/8 of the measured rate. They have
-// joined before it was known. Only a refused arrival ends a few, so a burst that has ended keeps its chance of a higher rate.
-func (a *admission) refuseLateWaitersLocked(now, startInterval time.Duration) {
+// refuseLateWaitersLocked refuses the newest waiters that would expire at 7/8 of the measured rate. They have joined before
+// it was known. Only a refused arrival ends a few, so a burst that has ended keeps its chance of a higher rate.
+func (a *admission) refuseLateWaitersLocked(now time.Duration) {
 	const waitersPerArrival = 4
-	for range waitersPerArrival {
-		newest := a.queue.Back()
-		if newest == nil || startInterval*time.Duration(a.queue.Len()) <= (newest.Value.(*admissionWaiter).expiresAt-now)/8*7 {
+	for range min(waitersPerArrival, a.queue.Len()) {
+		newest := a.queue.Back().Value.(*admissionWaiter)
+		expectedWait := a.measureStartIntervalLocked(now, newest.defaultTimeout) * time.Duration(a.queue.Len())
+		if newest.defaultTimeout <= 0 || expectedWait <= max(newest.expiresAt-now, 0)/8*7 {
 			return
 		}
-		a.failWaiterLocked(newest, errNotAdmitted)
+		a.failWaiterLocked(a.queue.Back(), errNotAdmitted)
 	}
 }
