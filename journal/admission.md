@@ -3,6 +3,8 @@
 This replaces the client's overload detection of [overload.md](overload.md) and [scheduler.md](scheduler.md). It ends [refused-growing-pool.md](refused-growing-pool.md),
 and most of [slow-first-refusals.md](slow-first-refusals.md).
 
+A client no longer obeys [the lowest grant of all servers](slow-server-limits-all-transactions.md), and [its default waits](slow-first-refusals.md) are shorter.
+
 ## Problem
 
 The client compared arrivals with completions to guess whether a load was an open or a closed loop. A growing pool and the start of an overload look the same, and need opposite
@@ -95,5 +97,4 @@ With a minimum of 32, none was. The worker now has [a limit of its own](call-adm
 
 ## Open
 
-- A client still obeys the lowest grant of all servers, and not that of its first key's leader, which it cannot know before the function runs.
 - Requests that wait for a leader share one budget, not one per shard. Its excess is retried, not refused.

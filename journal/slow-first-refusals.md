@@ -1,12 +1,62 @@
 # The first refusals of an overload take a second
 
-**Open.** Found by the overload benchmarks ([outage refusals](outage-refusals.md#four-times-the-capacity)).
+**Partly open.** Found by the overload benchmarks ([outage refusals](outage-refusals.md#four-times-the-capacity)), and again by a model-run test on 120 machines.
 
-**How it shows.** In simulation, 600 clients offer four times the capacity for 1 s. The p99 of their 3,501 refusals is about 1 s.
-From 2 s into a lasting overload it is under 10 ms (`TestFourTimesTheCapacityKeepsGoodputAndEndsQuickly`, which measures only that part).
+## How it showed
 
-**Cause.** A burst is queued and an overload is refused, and they begin alike. A server refuses only once a request has waited for 500 ms, and a client after 0.7 s.
+At five times the peak with default settings, accepted transactions waited 1.5 s in their client, and failures took 2.3 s at the p99. Five servers at four times their capacity had 23 to 80% of it as goodput.
 
-**No fix was tried.** Shorter waits would refuse bursts that now commit.
+## Causes
 
-**Test.** `TestRefusalsAreFastAtTheStartOfAnOverload`, expected to fail.
+1. A client admitted whatever it expected to start within half of its timeout, for as long as the overload lasted.
+2. It measures its rate only once the oldest waiter has used a quarter of its timeout. Many who had joined until then expired, after three quarters.
+3. Each client could run 64 transactions until a server reported saturation, and again as soon as that ended. With 64 clients, a server then had 750 to 1,100 transactions, where its knee is near 100,
+   and up to 70% of them conflicted for a second. The share also doubled in each window of 50 ms, while conflicts show two windows later.
+
+## What no rule can do
+
+A burst that fits and an overload have the same arrivals, until the backlog exceeds what fits. So the first waits must be as long as the longest that a burst may have.
+A pool of workers that retry also looks like an overload for as long as it is refused. Only a queue that grows again tells them apart.
+
+## Fix
+
+- Each refused arrival also refuses up to four of the newest waiters that would expire at 7/8 of the measured rate. A burst that has ended causes no such refusal.
+- After a second of refusals, the client keeps its waits under a twelfth of the timeout. That ends after a second without a refusal, and is lifted once every 10 s.
+- A new client runs 16 transactions until its first grant. A server withdraws the 64 while it is saturated or has over 128 transactions, and restores them gradually. A busy server's share grows by a tenth to a quarter per window.
+
+TypeScript has only the second of these.
+
+| tried | result |
+|---|---|
+| Refuse waiters that would expire at the measured rate; at 3/4 of it | Those at the margin still expired. With 600 small clients, whose rates are noisy, the p99 of a lasting overload's refusals rose from under 10 to 200 ms. |
+| Only withdraw the 64, and grow slowly | 1.15 and 1.24 runs per commit. With a first limit of 8 as well, 1.07 to 1.09 in four runs. |
+| A first limit of 8 | A burst at the start of an outage started so late that most of it failed instead of waiting. |
+| The same, but 64 after 100 ms without a response | Failures took 2.3 s in two runs of three. |
+| Cut the share by 2 divided by the congestion | No gain above the noise. |
+| Cap only the queue's length | Refusals by [windows](slow-server-limits-all-transactions.md) empty the client's queue at a high rate. When they ended, that length took over 2 s. The oldest waiter's age now counts too. |
+
+## Results
+
+In the model of one client at five times the capacity for 10 s, the slowest refusal took 2.25 s, and the median wait 1.5 s. They now take under 0.7 s and under 0.25 s.
+
+`qgraph bench regional --groups --rate 45000 --warm-up 0s --duration 6s` offered five servers on three cores about six times their capacity, from 64 new clients. The machine was busy, and runs alternated.
+The builds also differ in other changes. Percentages are of the mean of the six closed loops.
+
+| | before | after |
+|---|--:|--:|
+| Closed loop of 256, per second | 7,761; 7,653; 7,488 | 7,515; 7,770; 8,470 |
+| Goodput | 38, 73, 69% | 104, **68**, 99, 88, 122% |
+| p99 of the failures, s | 3.5, 2.4, 2.4 | 1.7, 1.2, 1.4, 0.9, 1.5 |
+
+The first second has under half of the later rate in both builds.
+
+**Costs.** A new client needs two more round trips, and 25 ms, to reach 64 transactions. A pool of workers that has been refused for a second, and normally waits for over a twelfth of its timeout, is refused for up to 10 s more.
+
+## Open
+
+- The failures' p99 in those runs is above the 0.7 s of release b69ded6. The rate of a queue falls severalfold while the limits settle, so waiters turn out to be late only after a second.
+- Hundreds of small clients each have too few starts to measure a rate within 100 ms. In `TestFirstRefusalsAreFastByDefault`, 41 of 15,420 transactions are refused after 2.25 s, and all others commit. It is expected to fail.
+
+## Tests
+
+`TestOverloadHasQuickRefusalsAndThenShortWaitsByDefault`, `TestWorkerPoolRecoversFromALastingOverloadByDefault`, `TestRefusalsByWindowsKeepTheClientsQueueShort` and `TestLimitsOfManyClientsRiseGraduallyAfterSaturation`.
