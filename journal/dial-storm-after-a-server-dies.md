@@ -1,27 +1,40 @@
-# One server's death under 20,000 watchers fails writes (open)
+# One server's death under 20,000 watchers failed writes
 
 A model-run test found it.
 
-## How it shows
+## How it showed
 
-20,000 Go clients each watch 10 objects on five servers, and together write 300 times a second. One server is killed.
+20,000 Go clients each watch 10 objects on five servers, and together write 300 times a second. One server is killed. With the servers on five cores and eight drivers on two others,
+writes failed for about 20 s. The servers had up to 32,000 connections, already before the kill.
 
-In one run with all processes on three cores, no write failed before the kill. After it, the measured driver committed almost nothing for the remaining 45 s, although the server returned after 25 s.
-About 4,000 clients had lost their server. But within 26 s, each survivor had gone from 4,000 connections to 8,180, and had refused over 40,000 more.
+## Causes
 
-## Cause
+- Each watcher asks its server once a second. If that took about 50 ms, its client dialled another server, and soon all of them. When the timeout passed, it dialled them all again.
+- **The slow party was the client.** During the storm a server used 38% of a core, and the drivers' cores were full: the watchers' calls alone take about 63% of them. Go runs a timer's goroutine before those that
+  wait for sockets. So ticks were punctual while answers lay unread, and clients blamed their servers. Their pings and dials then took the rest of the CPU.
 
-It is not isolated. The counts show that clients dial far more often than the failure requires. A client whose ping is late searches for a standby, and a search dials one more
-server whenever a dial is slow. So handshakes slow the servers, and slow servers cause handshakes, as [with TLS](handshake-storm.md). The clients shared the servers' cores, so their own stalls may contribute.
+## Fix
 
-The [subscriptions](watch-resumption.md#pacing-subscriptions) alone did not show it. In the simulator, where a handshake is free, no write failed beside 6,000 watchers, and the slowest took 13 ms.
+1. While only watchers wait, a client dials only after the timeout, and one server in the first second. Others dial at most half of the servers, but two to four, in that second. A late standby causes no further dial.
+2. While only watchers wait, it ticks every 100 ms instead of 25.
+3. Its timers yield to the runnable goroutines. The failure detector then counts the process's own backlog as a local stall.
 
-## Next idea
+The TypeScript client waits 250 ms longer, and 1 s between dials, while only watches wait. The Python client dials one server at a time.
 
-Keep a standby while the session server stays late, and dial no further server once a second one has proved slow too. A longer backoff alone [gained nothing](handshake-storm.md).
-First repeat the run with separate cores for the clients.
+| build | failed writes of the first driver, later than 5 s after the kill | dials of 100 simulated clients |
+|---|--:|--:|
+| before | 375 (on a busy machine), 250 | about 600 |
+| 1 | 0, 1, 8 | 124 |
+| 1 and 2 | 21 | |
+| all three | 0, 0, 0 | |
 
-## Test
+**Wrong guesses.** A limit of four dials for all clients left over 340 in the simulator. Slower ticks without the yield were worse: in one run at half the size, dials took 48% of the drivers' CPU, and 641 writes failed.
+With the yield, ticks fell from 11 to 16% of that CPU to 3%.
 
-The simulator's `TestClientsDoNotMultiplyTheirDialsWhileAllServersAreSlow`, which is expected to fail. It shows only that slow servers multiply the dials: 100 clients make
-about 600, against about 20 if the survivors are not slow. It does not show the failed writes, so a fix also needs the run on real processes.
+**Cost.** A client that only watches leaves a silent server after about 500 ms instead of 100 to 300, and up to 1 s later if the next one is silent too. Another client waits that second only after three to five silent servers.
+These figures follow from the timeouts, and were not measured.
+
+## Tests
+
+The simulator's `TestClientsDoNotMultiplyTheirDialsWhileAllServersAreSlow`; `TestWatchersAloneWaitLongerBeforeAPing` and `TestUnreadAnswerCausesNoDial` in package `connpool`;
+and "a client that only watches dials one other server while all are slow" in the TypeScript client.
