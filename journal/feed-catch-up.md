@@ -29,3 +29,9 @@ With the fix, `TestSeeds` ran about 5,000 seeds from 1,301 at 166271cd, and abou
 
 Seed 12759 still exceeds the 30 s, and seed 1754 needs 28 s. The servers answer a receive of the lagging partition quickly there. But the simulator's workers draw a partition for
 each receive, so they spend most of the time in waits of 200 ms for the drained ones.
+
+## Small pages, and changes that move between leaders
+
+The budgets follow the recent chunks, so a leader whose changes begin only now gets the equal part: 256 bytes of a page of 2 KiB, with eight leaders.
+`TestFeedReadsWithSmallPagesEndWithinTheLivenessTimeout` is expected to fail. It reads 1,200 transactions whose shard changes after every fourth, with a network latency of 30 ms.
+That took 45 to 77 s in nine seeds, and 22 to 23 s with all transactions on one shard. The test used to search the variants of a seed, which any change of the schedule made slow.

@@ -1,9 +1,14 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // cutLinksOf cuts, until faults stop, each direction to or from a faulty server for which isKept is false.
@@ -117,4 +122,71 @@ func TestServerWithOnlyOneWayLinksAdvisesItsClientsToMove(t *testing.T) {
 		})
 		s.expectServiceDespite(members[:2])
 	}}.run(t)
+}
+
+// The trigger is sparse traffic to the isolated server. Each batch counts as an answer to that server's pings, and they are too
+// few for the leader to expect a reply. The control has none.
+func TestServerThatCannotSendReportsItsIsolationInTime(t *testing.T) {
+	t.Parallel()
+	const serverCount = 4
+	knownbug.ExpectFailure(t, checkAfterControl(t, func(getsInvalidations bool) error {
+		var maxDelay time.Duration
+		for phase := range time.Duration(serverCount) { // the leader's gossip pings another server each second
+			maxDelay = max(maxDelay, measureIsolationDelay(t, serverCount, (2+phase)*time.Second, getsInvalidations))
+		}
+		if t.Logf("getsInvalidations=%t: %v", getsInvalidations, maxDelay); maxDelay > pathSettlingTime {
+			return fmt.Errorf("the server reported its isolation after %v, expected at most %v", maxDelay, pathSettlingTime)
+		}
+		return nil
+	}))
+}
+
+// measureIsolationDelay drops the outgoing messages of a server without replicas, and returns the time until that server
+// advises its clients to move. Before, the cluster runs for startDelay, and a stall raises all timeouts to accrual.MaxTimeout.
+func measureIsolationDelay(t *testing.T, serverCount int, startDelay time.Duration, getsInvalidations bool) time.Duration {
+	const writeInterval, stallDuration = 400 * time.Millisecond, 900 * time.Millisecond
+	s, keys := newSimulation(1, nil), listNumberedKeys("cached/", 20)
+	s.config = config{
+		serverCount: serverCount, faultTolerance: 1, shardCount: 1, limits: node.DefaultLimits(1 << 30), segmentBytes: 1 << 20, latencySpread: 1,
+		networkLatency: dataCenterHop, clientLatency: dataCenterHop, diskLatency: dataCenterSync, flushDelay: dataCenterHop / 20,
+	}
+	defer s.stopTasks()
+	s.startCluster()
+	s.runFor(startDelay)
+	s.mustCommit(t, rewriteObjects(keys))
+	replicaServers := s.listReplicaServers(0)
+	faulty := s.listOtherServers(replicaServers...)[:1]
+	if getsInvalidations {
+		reader := s.addClient(1 << 20)
+		reader.sessionServers = faulty
+		s.startTask(func(running *task) {
+			err := (&caller{reader, running, time.Second}).Run(txn.Options{ReadOnly: true}, func(tx *txn.Tx) error {
+				_, err := tx.GetMany(keys...)
+				return err
+			})
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	s.runFor(100 * time.Millisecond)
+	for p := range s.allProcesses {
+		p.pause(stallDuration)
+	}
+	s.runFor(stallDuration + 200*time.Millisecond)
+	isolated := faulty[0].processes[0].node
+	if isolated.IsUnhealthySessionServer() {
+		t.Fatal("the server is unhealthy before its links are cut")
+	}
+	s.cutLinksOf(faulty, func(from, _ *server) bool { return from != faulty[0] })
+	cutTime := s.now
+	for index, key := range keys {
+		s.runAfter(time.Duration(index+1)*writeInterval, func() { s.startTransaction(replicaServers, time.Second, rewriteObjects([]string{key})) })
+	}
+	for ; !isolated.IsUnhealthySessionServer(); s.runFor(time.Millisecond) {
+		if s.now-cutTime > stallLimit {
+			t.Fatalf("the server has not reported its isolation after %v", stallLimit)
+		}
+	}
+	return s.now - cutTime
 }
