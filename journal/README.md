@@ -38,6 +38,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [Four admitted limits that stay](four-limits-of-rights-and-content.md)
 - [What the changes since 65449ab cost](cost-of-cluster-version-4.md)
 - [Independent tests of the fixes since 65449ab](independent-tests-of-cluster-version-4.md)
+- [The peak when a tenth of the machines are slow](peak-with-slow-machines.md)
 
 ## Commit path
 
@@ -159,10 +160,10 @@ Each file records one decision or one bug: the problem, the options with their n
 - [Refusals for a size that was no longer true](stale-size-refusals.md)
 - [Refusals after 30,000 sessions have connected](warm-up-refusals.md)
 - [The first requests of an overload are refused only at their deadline](warm-up-admits-a-backlog.md)
-- [Large commits for a lost shard get healthy shards refused (open)](parked-commits-fill-the-byte-budget.md)
-- [One slow server limits a client's transactions on all servers (open)](slow-server-limits-all-transactions.md)
+- [Large commits for a lost shard got healthy shards refused](parked-commits-fill-the-byte-budget.md)
+- [One slow server limited a client's transactions on all servers](slow-server-limits-all-transactions.md)
 - [A view fails as unavailable long after the outage limit (open)](view-outlasts-the-outage-limit.md)
-- [One server's death under 20,000 watchers fails writes (open)](dial-storm-after-a-server-dies.md)
+- [One server's death under 20,000 watchers failed writes](dial-storm-after-a-server-dies.md)
 
 ## Functions and calls
 
@@ -185,8 +186,9 @@ Each file records one decision or one bug: the problem, the options with their n
 - [One client's calls got every other client refused](calls-filled-the-request-budget.md)
 - [An HTTP call panicked if its function returned a failed patch](http-call-panicked-on-a-failed-patch.md)
 - [A package-level counter in a function still repeats its IDs](package-level-counters.md)
-- [Queued calls fail long before their timeout (open)](queued-calls-fail-early.md)
-- [An overload of a slow function is never refused (open)](slow-function-is-never-refused.md)
+- [Queued calls failed long before their timeout](queued-calls-fail-early.md)
+- [An overload of a slow function was never refused](slow-function-is-never-refused.md)
+- [Calls are admitted by their own effect on the server](call-admission.md)
 
 ## Watches and live queries
 
@@ -211,8 +213,11 @@ Each file records one decision or one bug: the problem, the options with their n
 - [Many watches of one client overflowed its connection](watches-overflow-one-connection.md)
 - [A client's watches starved its reads](watches-starved-reads.md)
 - [A live query was refused by its index's former definition](live-query-refused-by-a-former-definition.md)
-- [A watch on a link that is slower than its changes gets no frame (open)](watch-on-a-slow-link-gets-no-frame.md)
-- [Watches do quadratic work on the event loop (open)](watches-do-quadratic-work.md)
+- [A watch on a link that was slower than its changes got no frame](watch-on-a-slow-link-gets-no-frame.md)
+- [Watches did quadratic work on the event loop](watches-do-quadratic-work.md)
+- [A watch of a group does not visit each key's directory](opening-a-watch-of-a-group.md)
+- [Waking watchers instead of polling them](waking-watchers.md)
+- [A new leader's work for watches follows what has changed](watches-at-a-new-leader.md)
 
 ## Indexes and queries
 
@@ -248,6 +253,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [A query after an unfit write failed as too large](query-after-an-unfit-write.md)
 - [`Wait` slept for a minute after its index was replaced](wait-missed-a-replaced-index.md)
 - [A write of very many index entries never commits (open)](write-of-many-entries-never-commits.md)
+- [A condition without a Cherokee letter could depend on its case](condition-that-orders-cherokee.md)
 
 ## Change feed
 
@@ -368,6 +374,8 @@ Each file records one decision or one bug: the problem, the options with their n
 - [A standby could not follow its primary to new addresses](standby-of-a-moved-primary.md)
 - [A standby of a fenced primary reported no lag](standby-of-a-replaced-primary.md)
 - [A change of metadata that had been applied was reported as refused](applied-change-was-reported-as-refused.md)
+- [Two more applied changes of metadata were reported as refused](applied-change-was-reported-as-denied.md)
+- [A standby of version 3 stops at a unique index with a Cherokee condition (open)](primary-upgraded-before-its-standby.md)
 
 ## Import and export
 
@@ -409,6 +417,8 @@ Each file records one decision or one bug: the problem, the options with their n
 - [A stale route kept a restarted server from rejoining](stale-route-blocked-rejoining.md)
 - [Clients were stranded](stranded-clients.md)
 - [A follower whose disk hangs counts as working (open)](hung-disk-counts-as-working.md)
+- [A server that cannot send reports its isolation late (open)](late-report-of-isolation.md)
+- [Servers whose hosts take half of their CPU](starvation-by-the-host.md)
 
 ## Damage and lost servers
 
@@ -454,7 +464,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [Rebalancing stayed blocked after the faults had ended](rebalancing-blocked-after-faults.md)
 - [Rebalancing without hurting the load](rebalancing.md)
 - [How many shards a new cluster gets](shard-count.md)
-- [Shards and sessions stay on few servers after faults (open)](load-stays-on-few-servers.md)
+- [Shards and sessions stay on few servers after faults](load-stays-on-few-servers.md)
 
 ## Storage and memory
 
@@ -527,6 +537,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [A cut-off server honoured revoked credentials without a time limit](rights-of-a-cut-off-server.md)
 - [An HTTP traversal was denied for a key beyond its limit](traversal-denied-beyond-its-limit.md)
 - [A traversal was denied for a key that it did not reach](traversal-denied-for-an-unreached-key.md)
+- [A certificate in a pipe was read twice](certificate-in-a-pipe-was-read-twice.md)
 
 ## JSON values
 
@@ -568,6 +579,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [Calls on a lost shard starve a TypeScript watch of other shards](typescript-watch-beside-a-lost-shard.md)
 - [`callJson` threw "not committed" after a commit](call-json-threw-after-a-commit.md)
 - [A timer of a failed TypeScript nest could write](timer-of-a-failed-nest.md)
+- [A promise of Bluebird passed the check of a result](bluebird-promise-passed-the-result-check.md)
 
 ## Operation and interfaces
 
