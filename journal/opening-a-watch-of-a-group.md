@@ -14,7 +14,7 @@ needed most of them, and waited for the slowest. Each step also waited for a tic
 | Locate one key, and guess for the others | Not built. That key's directory may be slow, or the key may have left the group. |
 | Locate four keys whose directories have different leaders, and guess once two agree | Chosen. |
 
-A wrong guess costs one more redirect per key. A watch of more than eight keys without groups pays four reads and one round trip.
+A wrong guess costs one more redirect per key. If the guessed shard loses its leader first, the key goes to its directory; at first it stalled its watches, as a model-run review suspected. A watch of more than eight keys without groups pays four reads and one round trip.
 
 The session server also attaches a shard as soon as it has a target there, and the leader answers in the same iteration.
 

@@ -36,6 +36,9 @@ A model-run review found that the first version could show half of a transaction
 shard again, and then gets later ones of the old subscription. A departure among those took a resumed key to another shard before the announcement of its dropped write. Such a departure now counts as a gap.
 The simulator's seeds had not found it.
 
+A model-run test also upgraded from an earlier build of cluster version 4, whose leaders acknowledge resumed keys and ignore them. Watchers missed changes. Each direct push now says that its sender
+can resume. Otherwise the session server ends the stream, and resumes nothing for a minute.
+
 ## Results
 
 The builds alternated, on four cores of a busy machine. The newer one also had that day's other changes, such as [sampled locations](opening-a-watch-of-a-group.md). The first three parts of the fix were not measured separately.

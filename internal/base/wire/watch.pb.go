@@ -690,7 +690,8 @@ type WatchPush struct {
 	ResolvedTimes []uint64     `protobuf:"varint,6,rep,packed,name=resolved_times,json=resolvedTimes,proto3" json:"resolved_times,omitempty"`
 	Locks         []*WatchLock `protobuf:"bytes,7,rep,name=locks,proto3" json:"locks,omitempty"`
 	ClosesStream  bool         `protobuf:"varint,8,opt,name=closes_stream,json=closesStream,proto3" json:"closes_stream,omitempty"`
-	Number        uint64       `protobuf:"varint,9,opt,name=number,proto3" json:"number,omitempty"` // counts the stream's pushes; 0 from a server before version 3
+	Number        uint64       `protobuf:"varint,9,opt,name=number,proto3" json:"number,omitempty"`                               // counts the stream's pushes; 0 from a server before version 3
+	ResumesKeys   bool         `protobuf:"varint,10,opt,name=resumes_keys,json=resumesKeys,proto3" json:"resumes_keys,omitempty"` // the sender knows WatchSubscription.resumed_keys; not set in a relayed push
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -786,6 +787,13 @@ func (x *WatchPush) GetNumber() uint64 {
 		return x.Number
 	}
 	return 0
+}
+
+func (x *WatchPush) GetResumesKeys() bool {
+	if x != nil {
+		return x.ResumesKeys
+	}
+	return false
 }
 
 // RelayedWatchPush is a push without changes, on its way through a third server. It needs cluster version 3.
@@ -1162,7 +1170,7 @@ const file_qgraph_wire_v1_watch_proto_rawDesc = "" +
 	"\fpage_version\x18\x0e \x01(\x04R\vpageVersion\x12!\n" +
 	"\fresumed_keys\x18\x0f \x03(\tR\vresumedKeys\x12\x1f\n" +
 	"\vresume_time\x18\x10 \x01(\x04R\n" +
-	"resumeTime\"\xc6\x02\n" +
+	"resumeTime\"\xe9\x02\n" +
 	"\tWatchPush\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x125\n" +
 	"\achanges\x18\x02 \x03(\v2\x1b.qgraph.wire.v1.WatchChangeR\achanges\x12!\n" +
@@ -1172,7 +1180,9 @@ const file_qgraph_wire_v1_watch_proto_rawDesc = "" +
 	"\x0eresolved_times\x18\x06 \x03(\x04R\rresolvedTimes\x12/\n" +
 	"\x05locks\x18\a \x03(\v2\x19.qgraph.wire.v1.WatchLockR\x05locks\x12#\n" +
 	"\rcloses_stream\x18\b \x01(\bR\fclosesStream\x12\x16\n" +
-	"\x06number\x18\t \x01(\x04R\x06number\"\x96\x01\n" +
+	"\x06number\x18\t \x01(\x04R\x06number\x12!\n" +
+	"\fresumes_keys\x18\n" +
+	" \x01(\bR\vresumesKeys\"\x96\x01\n" +
 	"\x10RelayedWatchPush\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\rR\x06target\x12#\n" +

@@ -262,6 +262,7 @@ func (m *WatchPush) CloneVT() *WatchPush {
 	r.Sequence = m.Sequence
 	r.ClosesStream = m.ClosesStream
 	r.Number = m.Number
+	r.ResumesKeys = m.ResumesKeys
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]*WatchChange, len(rhs))
 		for k, v := range rhs {
@@ -1058,6 +1059,16 @@ func (m *WatchPush) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ResumesKeys {
+		i--
+		if m.ResumesKeys {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Number != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Number))
 		i--
@@ -1775,6 +1786,9 @@ func (m *WatchPush) SizeVT() (n int) {
 	}
 	if m.Number != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Number))
+	}
+	if m.ResumesKeys {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4005,6 +4019,26 @@ func (m *WatchPush) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumesKeys", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ResumesKeys = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

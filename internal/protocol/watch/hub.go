@@ -69,6 +69,7 @@ type Hub struct {
 	shards       []subscribedShard
 	keys         map[string]*watchedKey
 	upstreams    []*upstream
+	resumesAt    time.Duration // no key is resumed before
 	lastSequence uint64
 	pushCount    uint64
 

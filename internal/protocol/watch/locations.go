@@ -86,3 +86,15 @@ func (h *Hub) startSampling(w *watcher) bool {
 	}
 	return true
 }
+
+// checkGuessedKeys takes those of a shard without a leader to their directories, because their watches may not need it.
+func (h *Hub) checkGuessedKeys(number uint32) {
+	shard := &h.shards[number]
+	shard.guessedKeys = slices.DeleteFunc(shard.guessedKeys, func(k *watchedKey) bool { return !k.isGuessed })
+	for len(shard.guessedKeys) > 0 && h.Routes.FindLeader(number) == 0 && h.canSubscribe() {
+		k := shard.guessedKeys[0]
+		shard.guessedKeys, k.isGuessed = shard.guessedKeys[1:], false
+		h.spentTargetCount++
+		h.moveKey(k, h.findDirectory(k.text), keyUnlocated)
+	}
+}

@@ -43,3 +43,13 @@ func TestFirstTargetsOfAShardCountOnceTowardsThePace(t *testing.T) {
 		t.Errorf("the hub has counted %d targets, expected %d, and a subscription before the next tick", h.spentTargetCount, len(keys))
 	}
 }
+
+func TestWrongHintToAShardThatLosesItsLeaderStallsNoWatch(t *testing.T) {
+	h := newHarness(4 << 20)
+	h.ChooseShard = func(string, uint32) uint32 { return groupShard }
+	h.startWatch(1, &wire.WatchRequest{Keys: []string{"a"}})
+	h.Links.TakeLocalBatch() // the leader has failed
+	h.Routes.HandleNotLeader(testServer, groupShard)
+	h.closeUpstream(h.upstreams[0])
+	h.expectFrames(t, "1:reload(1) 1:consistent")
+}

@@ -38,6 +38,7 @@ type watchedKey struct {
 	// version is that of the last answer or change, if isVersionKnown (H11).
 	version        uint64
 	isVersionKnown bool
+	isGuessed      bool // only a hint has chosen shard, which is not the directory and has not answered
 }
 
 func (k *watchedKey) hasVersion(version uint64) bool { return k.isVersionKnown && k.version == version }
@@ -96,14 +97,18 @@ func (s *subscribedShard) countKey(state keyState, delta int) {
 
 func (h *Hub) trackKey(number uint32, t target) {
 	if !t.isPrefix && (keyspace.IsMovable(t.text) || h.Process.Layout.HasVersion(wire.Version3)) {
-		h.keys[t.text] = &watchedKey{target: t, shard: number}
-		h.setState(h.keys[t.text], keyUnlocated)
+		k := &watchedKey{target: t, shard: number, isGuessed: number != h.findDirectory(t.text)}
+		h.keys[t.text] = k
+		if h.setState(k, keyUnlocated); k.isGuessed {
+			h.shards[number].guessedKeys = append(h.shards[number].guessedKeys, k)
+		}
 	}
 }
 
 func (h *Hub) untrackKey(t target) {
 	if k := h.findKey(t); k != nil {
 		h.setState(k, keyLocated)
+		k.isGuessed = false
 		delete(h.keys, t.text)
 	}
 }
@@ -118,7 +123,7 @@ func (h *Hub) applyChange(number uint32, pushed *wire.WatchChange) {
 		}
 	case pushed.AnsweredSequence != 0:
 		if k != nil && k.awaitsAnswer() && pushed.AnsweredSequence == k.sequence {
-			k.answerPush = h.pushCount
+			k.answerPush, k.isGuessed = h.pushCount, false
 			h.applyAnswer(k, pushed)
 		}
 	case k != nil && k.awaitsAnswer() && keyspace.IsMovable(k.text): // the answer includes it; a prefix may need any other

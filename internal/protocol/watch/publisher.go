@@ -285,6 +285,7 @@ func (p *Publisher) sendPush(server uint32, push *wire.WatchPush) {
 }
 
 func (p *Publisher) flushStream(s *stream) {
+	s.openPush().ResumesKeys = true
 	p.sendPush(s.server, s.takePush())
 	s.directNumber, s.directPushAt = s.lastNumber, p.process.Now
 }

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"strings"
+	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
@@ -15,6 +16,9 @@ import (
 
 // resumedKeysPerTarget resumed keys cost a hub as much as one target that is answered.
 const resumedKeysPerTarget = 4
+
+// resumptionBackoff follows a push of a leader that has cluster version 4, but cannot resume keys.
+const resumptionBackoff = time.Minute
 
 // resumePoint is a resolved time, lowered to the locks that came with it.
 type resumePoint struct {
@@ -35,7 +39,8 @@ func (s *subscribedShard) saveResumePoint() {
 
 func (h *Hub) canResume(k *watchedKey) bool {
 	point := h.shards[k.shard].resumePoint
-	return k.state == keyLocated && point.time != 0 && k.answerPush <= point.push && h.Process.Layout.HasVersion(wire.Version4)
+	return k.state == keyLocated && point.time != 0 && k.answerPush <= point.push &&
+		h.Process.Layout.HasVersion(wire.Version4) && h.Process.Now >= h.resumesAt
 }
 
 // resubscribeBatch subscribes to the next targets of a shard, and reports the gap to their subscribers. A departed key
@@ -50,7 +55,7 @@ func (h *Hub) resubscribeBatch(number uint32) {
 		}
 		if k != nil && h.canResume(k) {
 			k.sequence, subscription.ResumeTime = subscription.Sequence, shard.resumePoint.time
-			subscription.ResumedKeys = append(subscription.ResumedKeys, t.text)
+			subscription.ResumedKeys, shard.upstream.hasResumedKeys = append(subscription.ResumedKeys, t.text), true
 			continue
 		}
 		if k != nil && k.state != keyDeparted {

@@ -197,3 +197,20 @@ func TestDepartureMayPrecedeTheSubscriptionThatItsPushAcknowledges(t *testing.T)
 		t.Fatalf("the key has state %d, expected keyUnlocated", h.keys["a"].state)
 	}
 }
+
+// The first builds of cluster version 4 acknowledge a subscription without its resumed keys.
+func TestLeaderThatIgnoresResumedKeysIsAskedForThem(t *testing.T) {
+	h := startWatches(t)
+	h.editBatch = func(batch *wire.PeerBatch) {
+		for _, subscription := range batch.WatchSubscriptions {
+			subscription.ResumedKeys = nil
+		}
+		for _, push := range batch.WatchPushes {
+			push.ResumesKeys = false
+		}
+	}
+	h.commitDuringGap("a", h.getTime())
+	h.expectFrames(t, "1:reload[a] 1:consistent")
+	h.publishNow("a", "2")
+	h.expectFrames(t, "1:a=2 1:consistent")
+}

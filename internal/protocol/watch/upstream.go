@@ -24,6 +24,7 @@ type upstream struct {
 	acknowledgedSequence     uint64
 	acknowledgedAt           time.Duration // when acknowledgedSequence last grew
 	heardAt                  time.Duration
+	hasResumedKeys           bool
 	isOpened, isClosed       bool
 	lastNumber, directNumber uint64 // of the last push applied, and of the last direct one
 }
@@ -50,8 +51,9 @@ type subscribedShard struct {
 	lastSequence   uint64
 	resolvedTime   uint64
 	locks          []*wire.WatchLock
-	areLocksSorted bool   // by key; findResolvedTime sorts them
-	resolvedPush   uint64 // the Hub.pushCount of the push that had resolvedTime
+	areLocksSorted bool          // by key; findResolvedTime sorts them
+	resolvedPush   uint64        // the Hub.pushCount of the push that had resolvedTime
+	guessedKeys    []*watchedKey // includes all those with isGuessed
 	resumePoint    resumePoint
 	waiters        []*watcher // includes all those whose awaitedShard it is
 
@@ -196,6 +198,7 @@ func (h *Hub) followLeaders() {
 	for i := range h.shards {
 		if shard := &h.shards[i]; shard.upstream != nil || !shard.isEmpty() { // the first test spares a cache miss
 			h.followLeader(uint32(i))
+			h.checkGuessedKeys(uint32(i))
 		}
 	}
 }
@@ -253,6 +256,9 @@ func (h *Hub) HandleBatch(from uint32, batch *wire.PeerBatch) {
 				h.sendClose(from, push.Stream)
 			}
 		case push.ClosesStream:
+			h.closeUpstream(u)
+		case !push.ResumesKeys && u.hasResumedKeys: // it has ignored them
+			h.resumesAt = h.Process.Now + resumptionBackoff
 			h.closeUpstream(u)
 		default:
 			u.directNumber = push.Number

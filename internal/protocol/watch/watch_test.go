@@ -37,6 +37,7 @@ type harness struct {
 	pageCount        int
 	linkDelay        time.Duration // each way between the hub and the leaders
 	sentBatches      []sentBatch
+	editBatch        func(*wire.PeerBatch) // or nil
 	pageLoadTime     time.Duration
 	pageReadyAt      map[string]time.Duration // by key; needed if pageLoadTime is set
 }
@@ -146,6 +147,9 @@ func (h *harness) tick() {
 	h.Tick()
 	h.Flush()
 	for batch := h.takeArrivedBatch(); batch != nil; batch = h.takeArrivedBatch() {
+		if h.editBatch != nil {
+			h.editBatch(batch)
+		}
 		h.publisher.HandleBatch(testServer, batch)
 		h.HandleBatch(testServer, batch)
 	}
