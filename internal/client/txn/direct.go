@@ -36,8 +36,8 @@ func (k *keyCounts) halveCounts() {
 	k.byHash = halved
 }
 
-// chooseQueueLocked counts a request for entries, and returns the location and the hash of the most requested one. hash is 0
-// for a tie. So is location for a tie between shards, because the session server sees more requests.
+// chooseQueueLocked counts a request for entries, and returns the location and the hash of the most requested one. location is 0
+// for a tie between shards, because the session server sees more requests.
 func (k *keyCounts) chooseQueueLocked(entries []entry) (location uint32, hash uint64) {
 	if k.requestCount%keyCountHalfLife == 0 {
 		k.halveCounts()
@@ -56,10 +56,8 @@ func (k *keyCounts) chooseQueueLocked(entries []entry) (location uint32, hash ui
 		}
 		if count > highestCount {
 			location, hash, highestCount = wire.EncodeLocation(e.getShard()), e.hash, count
-		} else if count == highestCount {
-			if hash = 0; location != wire.EncodeLocation(e.getShard()) {
-				location = 0
-			}
+		} else if count == highestCount && location != wire.EncodeLocation(e.getShard()) {
+			location = 0
 		}
 	}
 	return location, hash

@@ -30,16 +30,15 @@ const (
 type lockGroups struct {
 	score int
 	// waiting has the last waiting request that writes each contended key, by the key's hash.
-	waiting       map[uint64]*groupRequest
-	byHash        map[uint64]*groupKey
-	expiresAt     time.Duration // of byHash
-	redirectCount int
+	waiting   map[uint64]*groupRequest
+	byHash    map[uint64]*groupKey
+	expiresAt time.Duration // of byHash
 }
 
 // groupRequest is a lock request with contended keys.
 type groupRequest struct {
 	hashes    []uint64
-	queueHash uint64 // of its most requested key; 0 for a tie
+	queueHash uint64 // of its most requested key
 	// sharedKey, unless it is empty, replaces that key.
 	sharedKey      string
 	sharedLocation uint32
@@ -50,9 +49,6 @@ type groupKey struct {
 	hash     uint64
 	location uint32
 	parent   *groupKey // nil for a root
-	queue    *groupKey // of a root: the key that its group shares
-
-	redirectNumber int // of the last redirect to key
 }
 
 func (k *groupKey) findRoot() *groupKey {
@@ -63,16 +59,16 @@ func (k *groupKey) findRoot() *groupKey {
 	return k.parent
 }
 
-// merge returns the root of the union of the groups of the roots k, which may be nil, and other. All clients should choose
-// the same queue, so that is the one which a leader has named last, or else the one with the lowest hash.
+// merge returns the root of the union of the groups of the roots k, which may be nil, and other. That has the lowest hash,
+// so all clients come to share the same key.
 func (k *groupKey) merge(other *groupKey) *groupKey {
-	if k == nil || k == other {
+	switch {
+	case k == nil || k == other:
 		return other
+	case other.hash < k.hash:
+		k, other = other, k
 	}
 	other.parent = k
-	if cmp.Or(cmp.Compare(k.queue.redirectNumber, other.queue.redirectNumber), cmp.Compare(other.queue.hash, k.queue.hash)) < 0 {
-		k.queue = other.queue
-	}
 	return k
 }
 
@@ -85,7 +81,7 @@ func (g *lockGroups) addRequest(entries []entry, queueHash uint64, now time.Dura
 	for i := range entries {
 		if e := &entries[i]; isContended(e) {
 			other := g.waiting[e.hash]
-			isOverlapping = isOverlapping || other != nil && other.queueHash != queueHash && min(other.queueHash, queueHash) != 0
+			isOverlapping = isOverlapping || other != nil && other.queueHash != queueHash
 			g.waiting[e.hash], request.hashes = request, append(request.hashes, e.hash)
 		}
 	}
@@ -97,7 +93,7 @@ func (g *lockGroups) addRequest(entries []entry, queueHash uint64, now time.Dura
 	}
 	if g.score > 0 && len(g.byHash) <= maxGroupedKeys {
 		if root := g.joinKeys(entries, now); root != nil && g.score >= minSharingScore {
-			request.sharedKey, request.sharedLocation = root.queue.key, root.queue.location
+			request.sharedKey, request.sharedLocation = root.key, root.location
 		}
 	}
 	return request
@@ -113,7 +109,7 @@ func (g *lockGroups) joinKeys(entries []entry, now time.Duration) (root *groupKe
 			k := g.byHash[e.hash]
 			if k == nil {
 				k = &groupKey{key: strings.Clone(e.key), hash: e.hash}
-				k.queue, g.byHash[e.hash] = k, k
+				g.byHash[e.hash] = k
 			}
 			k.location, root = wire.EncodeLocation(e.getShard()), root.merge(k.findRoot())
 		}
@@ -130,11 +126,10 @@ func (g *lockGroups) removeRequest(request *groupRequest) {
 	}
 }
 
-// recordRedirect makes key, whose queue a leader has named, the queue of its group.
+// recordRedirect corrects the location of key.
 func (g *lockGroups) recordRedirect(key string, location uint32) {
 	if k := g.byHash[keyspace.HashKey(key)]; k != nil {
-		g.redirectCount++
-		k.redirectNumber, k.location, k.findRoot().queue = g.redirectCount, location, k
+		k.location = location
 	}
 }
 
