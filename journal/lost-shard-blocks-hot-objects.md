@@ -11,20 +11,23 @@ A model-run test found it.
 
 ## Cause
 
-1. `endLock` sends no release to the shards of the commit, because their `Prepare`s would end the lock. But the coordinator refuses an attempt with a leaderless shard
+1. (Fixed.) `endLock` sends no release to the shards of the commit, because their `Prepare`s would end the lock. But the coordinator refuses an attempt with a leaderless shard
    before any `Prepare`, so the lock stays until its lease ends. A trial build that always sends the releases passed the test, and the run on real processes.
    In the simulator it needs a lock on a second healthy shard. With both objects under one leader, no lease expired.
 2. From reading the code: `hasPreparedWrite` and `FindDependency` ignore how long a vote has been undecided, and only a request that waits reaches `checkPending`.
    So the leader keeps granting A with the prepared value. Each batch gets a dependent vote, and holds B until it is revoked. The reruns keep A hot.
 
-## Next idea
+## Fix of the first
 
-1. Release the lock on every shard that gets no `Prepare`, also after `checkBackpressure` and `refuseAfterValidation`. Releasing always would add messages to each turn.
-2. Once a vote is older than `timeouts.Outage`, neither show its write nor let a vote depend on it, and refuse with the error that names the attempt.
+The front end releases the lock on all its shards when it answers a commit with any refusal, so no path can miss it. A commit that succeeds sends no further message.
+
+## Next idea for the second
+
+Once a vote is older than `timeouts.Outage`, neither show its write nor let a vote depend on it, and refuse with the error that names the attempt.
 
 ## Test
 
-These simulator tests are expected to fail. Each first passes without its trigger.
+Each of these simulator tests first passes without its trigger.
 
 1. `TestFailedMovesToALostShardDoNotBlockAHotObject`
-2. `TestUpdatesOfAHotObjectFailFastBehindAPendingAttempt` and `TestPendingAttemptDoesNotBlockAnotherHotObject`
+2. `TestUpdatesOfAHotObjectFailFastBehindAPendingAttempt` and `TestPendingAttemptDoesNotBlockAnotherHotObject`, which are expected to fail
