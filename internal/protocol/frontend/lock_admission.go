@@ -100,8 +100,11 @@ func (r *lockRequest) computeMaxWait() time.Duration {
 	maxWait := cmp.Or(time.Duration(r.MaxQueueDelayMs)*time.Millisecond, math.MaxInt64)
 	if timeout := time.Duration(r.TimeoutMs) * time.Millisecond; timeout != 0 {
 		commitTime := r.getRunTime() + roundTripsPerCommit*time.Duration(r.RoundTripUs)*time.Microsecond
-		// One slow run or round trip must not refuse the transaction on an idle object.
-		maxWait = min(maxWait, timeout-timeout/marginDivisor-min(commitTime, timeout/2))
+		// One slow run or round trip must not refuse the transaction, unless others would wait for its turn in vain.
+		if statistics := r.queue.statistics; !statistics.hasBacklog(r.arrivedAt) || !statistics.averages.isClientSlow(r) {
+			commitTime = min(commitTime, timeout/2)
+		}
+		maxWait = min(maxWait, timeout-timeout/marginDivisor-commitTime)
 	}
 	return maxWait
 }

@@ -101,7 +101,8 @@ func (ls *lockService) requestLock(s *session, request *wire.Request) {
 	if q == nil || !isShared {
 		q = &lockQueue{lockQueueName: name, statistics: statistics}
 	}
-	r.queue, r.maxWait = q, r.computeMaxWait()
+	r.queue = q
+	r.maxWait = r.computeMaxWait()
 	r.postponement = q.statistics.averages.computePostponement(r)
 	if failure := ls.admitLockRequest(q, r); failure != nil {
 		ls.sessions.sendResponse(s, request.Id, &wire.Response{Failure: failure})
