@@ -11,7 +11,8 @@
 | `--call`: transactions a second | 37,000; 37,500; 37,900 | 43,000; 42,100; 42,700 |
 | p99, ms | 17.4; 17.3; 17.8 | 17.0; 16.3; 16.3 |
 
-Calls are 14% faster. Plain code's medians are worse, by 7% in rate and 4 ms in p99, but lie within the release's range. The cause was not traced; the changed turns on hot objects are the first suspect.
+Calls are 14% faster. Plain code's medians are worse, by 7% in rate and 4 ms in p99, but lie within the release's range. The cause was not traced; the changed turns on hot objects were the first suspect.
+Their postponement of slow clients is not it: on eight cores of a busy machine, three alternating runs gave 18,900, 23,500 and 23,500 a second with it, and 18,900, 21,600 and 19,300 without.
 
 `ROWS=200000 bench/interfaces.sh bulk`, in seconds:
 

@@ -65,6 +65,36 @@ In `TestHotDepotsMissNothingAfterALoad` without references, the highest p99 was 
 **Real processes** were compared only on five cores of a machine with a load average of 50 to 110, so they show little. `bench regional --hot-fraction 1 --latency 1ms --jitter 1ms` at 1,200 a second
 missed 814, 149 and 691 transactions before these changes, and 0, 400 and 21 after them, in alternation. One pair at 2,000 a second missed 718 before and 3,772 after.
 
+## Starved clients and restarted leaders
+
+On 120 machines with noisy hosts, 11.5% of the hot transactions then missed, and the client's phase was 85% of the turns. One driver of 32 had a p50 of 440 ms.
+The simulator's scenario, with the delays in the first column, showed three more causes. Cells are means of 8 seeds. Starved clients are not counted, except in the last column.
+
+| scenario | change | p50 ms | p99 ms | refused | starved clients' refusals |
+|---|---|--:|--:|--:|--:|
+| 2 clients add 100 ms and 8 add 20 | before | 694 | 2,381 | 313 | 104 |
+| | The mean wait counts only fast clients. | 611 | 2,339 | 168 | 92 |
+| | ... and a postponement counts from the request's arrival. | 485 | 2,283 | 112 | 102 |
+| 2 clients add 200 ms, 150 a second | with both | 304 | 1,741 | 7 | 44 |
+| | ... and no turn for a slow client with less than four round trips left | 191 | 1,235 | 0 | 45 |
+| the leader and one more server are down for 3 s | before | 488 | 1,904 | 93 | |
+| | A redirect dials its leader again after 250 ms. | 411 | 1,733 | 6 | |
+
+A slow client's first run and its failed batches had made it the oldest, so it passed the queue, once four times in a row. The third change did not help in the first scenario (136 refusals).
+A client whose dial had failed sent its requests through other servers for 10 s, and each such turn took 100 to 300 ms. The tests are `TestStarvedClientsGetNoUselessTurns` and `TestQueueReturnsToItsRestartedLeader`.
+
+These were not kept, and were measured in the first scenario against 112 and 102 refusals:
+
+| | refused | starved clients' refusals |
+|---|--:|--:|
+| A postponed request goes first shortly before its deadline, and needs only two round trips. | 368 | 83 |
+| A slow client's lease ends after 250 ms. It would starve every distant client. | 85 | 124 |
+| A slow client's grant waits for all pending copies (12 seeds). | 122 | 107 |
+| Every grant does (12 seeds). | 278 | 117 |
+| A client with a round trip below a 16th of its time is postponed by at most half of it. In the second scenario, the refusals rose from 7 to 19. | 83 | 101 |
+
+Two clients with turns of 200 ms need 45% of the object's time to meet a deadline of 3 s. So either they miss, or the others do.
+
 ## What failed
 
 - **No moves at all** were as slow as the pauses: every batch then has several shards, and every view all of them.

@@ -65,14 +65,19 @@
 //     locking them: their leaders report each batch's vote, and invalidate on other writes (lock_copies.go). It still
 //     locks those that others write often, and it starts automatic moves between two batches (lock_moves.go). A
 //     grant that lacks a copy lets the next clients go first, up to three times, and none waits for a moving object.
-//     The commit validates every copy. A client with a much longer round trip gets fewer turns (lock_order.go).
-//  4. The members run again in turn, and commit as one attempt (client/txn/batch.go). Its Prepare ends the lock.
+//     The commit validates every copy. A client with a much longer round trip gets fewer turns (lock_order.go), and
+//     none that would end after its deadline.
+//  4. The members run again in turn, and commit as one attempt (client/txn/batch.go). Its Prepare or its refusal ends
+//     the lock.
 //  5. Otherwise the lock expires after two round trips, three times the members' run time and 2 ms. A read within 8 s
 //     of the grant renews that lease, of at most 4 s, and makes it four times as long until the server has answered. A
 //     wasted grant doubles the next. A leader ends the locks of a server that it suspects. A client releases the lock
 //     before its run if the last two would have outlasted it, and fails the update after two such runs. Both clients
 //     release a grant whose update has been cancelled. A client that lets a lease expire in silence gets no grant until
 //     it sends anything, or for twice as long as it has been silent. A cancelled update withdraws its request.
+//
+// A lock that already has a key passes the requests for its other keys, unless they are older by over 200 ms. A Go client
+// whose waiting requests conflict across queues adds one key to them all, and so gets one queue (client/txn/lock_groups.go).
 //
 // A run that scans and writes one shard, as a queue's consumer does, queues for the start of its range after one
 // conflict, and its grant has the range's first page (lock_scans.go). A function that takes over 20 ms is slow. After a
@@ -82,8 +87,9 @@
 //
 // A hot object's queue refuses a lock request that has waited for its maximum queue delay, by default until it could no
 // longer commit in time (lock_admission.go). It refuses nothing earlier until its oldest request has waited for a third
-// of that. If the queue is then clearly longer than what it serves within the limit, at the rate of that wait, it is
-// cut, and refuses further arrivals at once. One object may use four fifths of a server's budget of requests.
+// of that. If the queue is then clearly longer than what it serves within the limit, at the rate of that wait, and its
+// delay grows, it is cut, and refuses further arrivals at once. One object may use four fifths of a server's budget of
+// requests.
 //
 // # Locations
 //

@@ -36,6 +36,24 @@ func TestSlowClientsDoNotMakeTheOthersMiss(t *testing.T) {
 	}
 }
 
+// Two clients have round trips of about 400 ms, so most of their updates cannot commit in time.
+func TestStarvedClientsGetNoUselessTurns(t *testing.T) {
+	t.Parallel()
+	const duration = 30 * time.Second
+	c := startDepotClusterWith(t, 3*time.Millisecond, 5, 64)
+	for _, starved := range c.loadClients[:2] {
+		starved.hostDelay = 200 * time.Millisecond
+	}
+	drawUpdate := func() func(*txn.Tx) error { return rewriteObjects([]string{"busy"}) }
+	c.startClientStream("starved", c.loadClients[:2], 10, duration, drawUpdate)
+	fast := c.startClientStream("fast", c.loadClients[2:], 300, duration, drawUpdate)
+	c.advance(duration + hotTimeout)
+	c.expectCommits(fast, hotTimeout)
+	if latency := findPercentile(fast.latencies, 75); latency > 0 {
+		t.Errorf("the fast clients have a p75 of %v, expected at most 300ms", latency)
+	}
+}
+
 // A delay makes the client overestimate its round trip, and only a grant gives it another sample.
 func TestDelayedClientGetsItsTurnsBack(t *testing.T) {
 	t.Parallel()
