@@ -14,6 +14,7 @@ import (
 type turnAverages struct {
 	medianRoundTrip time.Duration
 	meanWait        time.Duration // of the oldest member, unless its client is slow
+	maxWait         time.Duration // of the last such member
 }
 
 func (r *lockRequest) getRoundTrip() time.Duration {
@@ -30,12 +31,22 @@ func (a *turnAverages) recordGrant(oldest *lockRequest, now time.Duration) {
 	a.medianRoundTrip += min(max(oldest.getRoundTrip()-a.medianRoundTrip, -step), step)
 	if !a.isClientSlow(oldest) {
 		a.meanWait += (now - oldest.arrivedAt - a.meanWait) / smoothing
+		a.maxWait = oldest.maxWait
 	}
 }
 
 func (a *turnAverages) isClientSlow(r *lockRequest) bool {
 	const noiseFactor = 2 // by which an estimate varies without a cause in its client
 	return a.medianRoundTrip != 0 && r.getRoundTrip() > noiseFactor*a.medianRoundTrip+leaseTimeoutExtension+r.getRunTime()
+}
+
+// limitLease returns the lease of a grant to oldest while others wait. A slow client gets a part of their time.
+func (a *turnAverages) limitLease(oldest *lockRequest, lease time.Duration) time.Duration {
+	const maxWaitDivisor = 4
+	if !a.isClientSlow(oldest) || oldest.isSlow() || a.maxWait <= 0 {
+		return lease
+	}
+	return min(lease, a.maxWait/maxWaitDivisor)
 }
 
 // computePostponement returns how long after its arrival r counts as having arrived.

@@ -297,6 +297,9 @@ func (ls *lockService) grantLock(lock *advisoryLock) {
 	ls.process.Counters.LockGrants++
 	ls.process.Counters.BatchMembers += uint64(len(lock.members))
 	lock.lease, lock.grantedAt, lock.memberCount = computeLease(lock.members), now, len(lock.members)
+	if q.statistics.hasBacklog(now) {
+		lock.lease = q.statistics.averages.limitLease(lock.members[0], lock.lease)
+	}
 	q.statistics.recordGrant(now, lock.memberCount, q.statistics.averages.isClientSlow(lock.members[0]))
 	q.statistics.averages.recordGrant(lock.members[0], now)
 	ls.renewLock(lock, lock.lease)
