@@ -39,4 +39,5 @@ In an overload of pairs of eight objects, the order of age lowers the commits by
 
 ## Test
 
-`TestWorkersThatWaitTwoThirdsOfTheirTimeoutAreNotRefused` and `TestLockThatIsReleasedDuringItsLoadIsNotGranted`.
+`TestWorkersThatWaitTwoThirdsOfTheirTimeoutAreNotRefused` and `TestLockThatIsReleasedDuringItsLoadIsNotGranted`. The first now runs for two minutes without a pause, instead of up to 100 rounds of 10 s, which would meet such a wait.
+Fixes 3 and 5, and the front end's release in 4, have no test of their own.

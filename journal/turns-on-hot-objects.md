@@ -81,7 +81,10 @@ The simulator's scenario, with the delays in the first column, showed three more
 | | A redirect dials its leader again after 250 ms. | 411 | 1,733 | 6 | |
 
 A slow client's first run and its failed batches had made it the oldest, so it passed the queue, once four times in a row. The third change did not help in the first scenario (136 refusals).
-A client whose dial had failed sent its requests through other servers for 10 s, and each such turn took 100 to 300 ms. The tests are `TestStarvedClientsGetNoUselessTurns` and `TestQueueReturnsToItsRestartedLeader`.
+A client whose dial had failed sent its requests through other servers for 10 s, and each such turn took 100 to 300 ms. The tests are `TestStarvedClientsDoNotStopTheQueue` and `TestQueueReturnsToItsRestartedLeader`.
+
+In the first of those tests, with two starved clients, the others were refused in 7 of 8 seeds before these changes, and in 3 of 8 after them. A slow client's lease is now at most a quarter of the time
+that the others may wait (6 of 24). A batch also counts as slow if any member is, because the oldest may have no estimate (0 of 32). The others' p99 fell from 2.0-2.5 s to 0.7-1.4 s.
 
 These were not kept, and were measured in the first scenario against 112 and 102 refusals:
 

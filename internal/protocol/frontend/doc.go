@@ -66,7 +66,7 @@
 //     locks those that others write often, and it starts automatic moves between two batches (lock_moves.go). A
 //     grant that lacks a copy lets the next clients go first, up to three times, and none waits for a moving object.
 //     The commit validates every copy. A client with a much longer round trip gets fewer turns (lock_order.go), and
-//     none that would end after its deadline.
+//     none that would end after its deadline, or take over a quarter of the time that the others may wait.
 //  4. The members run again in turn, and commit as one attempt (client/txn/batch.go). Its Prepare or its refusal ends
 //     the lock.
 //  5. Otherwise the lock expires after two round trips, three times the members' run time and 2 ms. A read within 8 s

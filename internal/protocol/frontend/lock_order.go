@@ -24,12 +24,12 @@ func (r *lockRequest) getRoundTrip() time.Duration {
 // isPostponed reports whether the wait of r says more about its client than about its queue.
 func (r *lockRequest) isPostponed() bool { return r.postponement > r.maxWait/marginDivisor }
 
-func (a *turnAverages) recordGrant(oldest *lockRequest, now time.Duration) {
+func (a *turnAverages) recordGrant(oldest *lockRequest, isClientSlow bool, now time.Duration) {
 	const smoothing = 16
 	a.medianRoundTrip = cmp.Or(a.medianRoundTrip, oldest.getRoundTrip())
 	step := a.medianRoundTrip / smoothing
 	a.medianRoundTrip += min(max(oldest.getRoundTrip()-a.medianRoundTrip, -step), step)
-	if !a.isClientSlow(oldest) {
+	if !isClientSlow {
 		a.meanWait += (now - oldest.arrivedAt - a.meanWait) / smoothing
 		a.maxWait = oldest.maxWait
 	}
@@ -40,10 +40,10 @@ func (a *turnAverages) isClientSlow(r *lockRequest) bool {
 	return a.medianRoundTrip != 0 && r.getRoundTrip() > noiseFactor*a.medianRoundTrip+leaseTimeoutExtension+r.getRunTime()
 }
 
-// limitLease returns the lease of a grant to oldest while others wait. A slow client gets a part of their time.
-func (a *turnAverages) limitLease(oldest *lockRequest, lease time.Duration) time.Duration {
+// limitSlowLease returns the lease of a slow client while others wait. It is at most a part of their time.
+func (a *turnAverages) limitSlowLease(lease time.Duration) time.Duration {
 	const maxWaitDivisor = 4
-	if !a.isClientSlow(oldest) || oldest.isSlow() || a.maxWait <= 0 {
+	if a.maxWait <= 0 {
 		return lease
 	}
 	return min(lease, a.maxWait/maxWaitDivisor)

@@ -297,11 +297,12 @@ func (ls *lockService) grantLock(lock *advisoryLock) {
 	ls.process.Counters.LockGrants++
 	ls.process.Counters.BatchMembers += uint64(len(lock.members))
 	lock.lease, lock.grantedAt, lock.memberCount = computeLease(lock.members), now, len(lock.members)
-	if q.statistics.hasBacklog(now) {
-		lock.lease = q.statistics.averages.limitLease(lock.members[0], lock.lease)
+	isClientSlow := slices.ContainsFunc(lock.members, q.statistics.averages.isClientSlow) // some may have no estimate
+	if isClientSlow && q.statistics.hasBacklog(now) && !lock.members[0].isSlow() {
+		lock.lease = q.statistics.averages.limitSlowLease(lock.lease)
 	}
-	q.statistics.recordGrant(now, lock.memberCount, q.statistics.averages.isClientSlow(lock.members[0]))
-	q.statistics.averages.recordGrant(lock.members[0], now)
+	q.statistics.recordGrant(now, lock.memberCount, isClientSlow)
+	q.statistics.averages.recordGrant(lock.members[0], isClientSlow, now)
 	ls.renewLock(lock, lock.lease)
 	brief := &wire.LockGrant{Lock: lock.id, LeaseUs: uint32(lock.lease.Microseconds())}
 	grant := &wire.LockGrant{

@@ -169,14 +169,14 @@ func TestTransfersWaitForAtMostOneSlowUpdate(t *testing.T) {
 	}).expectNoCliff()
 }
 
-// Slow functions occupy the hot roots. Most rounds of the load have a cliff, and the first such round ends the test.
+// Slow functions occupy the hot roots. About one round in six has a cliff, and the first such round ends the test.
 func TestTransfersWaitForAtMostOneOfSeveralSlowUpdates(t *testing.T) {
 	t.Parallel()
 	application := mixedbench.DrawApplication(247)
 	application.AssignRates(14_000, hotRoundTrip)
 	loaded := loadApplication(t, application)
 	var violation error
-	for round := 0; round < 10 && violation == nil; round++ {
+	for round := 0; round < 40 && violation == nil; round++ {
 		violation = loaded.checkNoCliff()
 	}
 	knownbug.ExpectFailure(t, violation)
