@@ -228,7 +228,7 @@ func (t *Tx) requestLock() error {
 	request := t.buildLockRequest(m.id)
 	leaveGroup := t.joinGroup(request.GetLock())
 	response, sentAt, err := t.sendLockRequest(request)
-	leaveGroup()
+	leaveGroup(errors.Is(err, ErrConnectionLost) || response.GetFailure() != nil && !isCausedByContention(response.Failure.Code))
 	grant := response.GetGrant()
 	t.locking.wasDenied = err != nil || grant == nil
 	if t.locking.wasDenied {

@@ -134,24 +134,26 @@ func (g *lockGroups) recordRedirect(key string, location uint32) {
 }
 
 // joinGroup routes request, which is for the last run of t, and returns the function to call after its response.
-func (t *Tx) joinGroup(request *wire.LockRequest) (leaveGroup func()) {
+func (t *Tx) joinGroup(request *wire.LockRequest) (leaveGroup func(hasMetFault bool)) {
 	counts, state := &t.engine.keyCounts, &t.locking
 	counts.mutex.Lock()
 	defer counts.mutex.Unlock()
 	location, queueHash := counts.chooseQueueLocked(state.entries)
 	t.lockLocation = cmp.Or(location, locateWrittenScan(state.scans, state.entries))
 	if state.runsAlone || len(state.entries) >= wideLockedReads || len(state.ranges) > 0 || request.RunUs > request.RoundTripUs/minRunsPerRoundTrip {
-		return func() {}
+		return func(bool) {}
 	}
 	member := counts.groups.addRequest(state.entries, queueHash, t.engine.runtime.GetMonotonicTime())
 	if member.sharedKey != "" {
 		member.addSharedKey(request)
 		t.lockLocation = member.sharedLocation
 	}
-	return func() {
+	return func(hasMetFault bool) {
 		counts.mutex.Lock()
 		defer counts.mutex.Unlock()
-		counts.groups.removeRequest(member)
+		if counts.groups.removeRequest(member); hasMetFault { // the shard of a shared key may be lost
+			counts.groups.byHash, counts.groups.score = nil, 0
+		}
 	}
 }
 
