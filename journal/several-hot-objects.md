@@ -43,12 +43,19 @@ The p99 is the first two seconds, in which the clients notice the overlap. In ru
 - Ignoring requests whose keys had equal counts delayed the start: a p99 of 2.0 s instead of 1.6.
 - Forgetting the keys whenever there were too many. Each new table was small at first, so `bench reassign --fleet tiny --clients 4` shared keys again and again, and one run of two lost 14%. A full table now stays for 10 s.
 
+## Lost shards
+
+A model-run test on real processes killed three of nine servers, so that one of six hot objects lost its shard.
+
+- **The shared key was on the lost shard,** and stayed in all requests. They got no lock, and 8 to 34% of the updates on healthy shards reached their deadline. A client now forgets its keys when a lock request meets a fault.
+- **Open:** in two of three runs the coordinator failed too, and [one pending batch](pending-batch-locks-other-shards.md) locked all six objects. Without shared keys no healthy update failed, in five runs.
+  Sharing only after a wait of 250 ms would make that rarer, but not impossible. It cost 256 workers four fifths of their commits, and raised the first seconds' p99 to 2.1 to 2.5 s, so it was not kept.
+
 ## What remains
 
 - Calls run at the leader of their own key, and only their reruns share a queue. Calls that all name the same key reach the limit.
 - The TypeScript client shares no key. Nor does a function that takes over a quarter of a round trip, or a client with over 128 overlapping hot objects.
-- A batch may have members that have no object in common, so it commits only if the shards of all are available.
 
 ## Test
 
-`TestUpdatesOfSeveralHotObjectsShareBatches` and `TestOnlyRequestsOnAFewConnectedObjectsShareAKey`.
+`TestUpdatesOfSeveralHotObjectsShareBatches`, `TestSharedQueueOnALostShardDoesNotBlockOtherObjects` and `TestOnlyRequestsOnAFewConnectedObjectsShareAKey`.
