@@ -34,7 +34,7 @@ func (c *Connection) CallRaw(ctx context.Context, request *wire.Request) (*wire.
 }
 
 func (c *Connection) call(ctx context.Context, request *wire.Request, options txn.CallOptions) (response *wire.Response, sent bool, err error) {
-	if err := options.Ticket.EnterWindow(c.server, request); err != nil {
+	if err := options.Ticket.EnterWindow(txn.Destination{Server: c.server, IsDirect: c != c.pool.sessionServer.Load()}, request); err != nil {
 		return nil, false, err
 	}
 	started, err := c.startCall(request, options.Buffer)

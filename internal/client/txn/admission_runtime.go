@@ -41,7 +41,7 @@ func (r *admissionRuntime) Call(
 		options.Ticket.hasStarted = true
 		r.observeResponse(options.Ticket.server, response, request.MaxQueueDelayMs)
 	case err == nil:
-		r.observeResponse(0, response, request.MaxQueueDelayMs)
+		r.observeResponse(Destination{}, response, request.MaxQueueDelayMs)
 	case errors.Is(err, ErrWindowFull):
 		r.sequence.Add(math.MaxUint32) // the servers would count the request as one to another server
 	}
@@ -66,7 +66,7 @@ func (r *admissionRuntime) recordOutcome(isRefused bool) bool {
 	return isRefused
 }
 
-func (r *admissionRuntime) observeResponse(server uint32, response *wire.Response, maxQueueDelayMs uint32) {
+func (r *admissionRuntime) observeResponse(server Destination, response *wire.Response, maxQueueDelayMs uint32) {
 	now := r.GetMonotonicTime()
 	if maxQueueDelayMs != 0 && r.recordOutcome(response.Failure.GetIsSaturated()) {
 		refusing := r.admission

@@ -441,7 +441,7 @@ func TestOnlyRefusalsByMostServersCapTheQueue(t *testing.T) {
 			if index%serverCount >= serverCount-saturatedCount {
 				response.Failure = &wire.Failure{Code: wire.Code_CODE_OVERLOADED, IsSaturated: true}
 			}
-			runtime.observeResponse(0, response, uint32(maxDelay.Milliseconds()))
+			runtime.observeResponse(Destination{}, response, uint32(maxDelay.Milliseconds()))
 		}
 		if isCapped := !runtime.admission.limiter.Admit(scripted.GetMonotonicTime(), maxDelay, 0, 100); isCapped != isCapExpected {
 			t.Errorf("with %d of %d servers saturated, isCapped = %t", saturatedCount, serverCount, isCapped)

@@ -17,6 +17,7 @@ import (
 // A server's grant is the client's running transactions at which that server would have its share of them. The client
 // cannot know a transaction's servers before it runs, so it obeys the median grant. A saturated server with a much lower
 // grant gets a window: a second admission, for only the transactions that send it a request.
+// The session server gets none, because any transaction may need it to pass requests on.
 //
 // journal/slow-server-limits-all-transactions.md explains the constants.
 const (
@@ -37,15 +38,23 @@ var ErrWindowFull = errors.New("the window of the request's server is full")
 var errNotAdmittedToWindow = fmt.Errorf(
 	"%w: a server that the transaction needs is saturated, and cannot take it within its maximum queue delay", ErrOverloaded)
 
+// Destination is the server of a request. The zero value is the only server of a Runtime.
+type Destination struct {
+	Server   uint32 // its ID
+	IsDirect bool   // it is not the session server
+}
+
 // serverGrant is the last limit that one server has granted.
 type serverGrant struct {
-	server        uint32
+	Destination
 	limit         int64
 	isSaturated   bool
 	receivedAt    time.Duration
 	responseCount float64
 	window        *serverWindow // or nil
 }
+
+func (g *serverGrant) mayHaveWindow() bool { return g.isSaturated && g.IsDirect }
 
 // serverWindow admits the transactions that need one saturated server.
 type serverWindow struct {
@@ -61,17 +70,17 @@ type grantTable struct {
 	windowCount atomic.Int32 // written under mutex
 
 	mutex         sync.Mutex
-	byServer      map[uint32]*serverGrant
+	byServer      map[Destination]*serverGrant
 	grants        []*serverGrant
 	responseCount float64 // the sum over grants
 	// The results of updateMedianLocked.
-	medianLimit     int64
-	isMostSaturated bool
-	medianExpiresAt time.Duration
+	medianLimit                        int64
+	isMedianSaturated, isMostSaturated bool
+	medianExpiresAt                    time.Duration
 }
 
 // findWindow returns nil if server has none.
-func (g *grantTable) findWindow(server uint32) *serverWindow {
+func (g *grantTable) findWindow(server Destination) *serverWindow {
 	if g.windowCount.Load() == 0 {
 		return nil
 	}
@@ -84,13 +93,13 @@ func (g *grantTable) findWindow(server uint32) *serverWindow {
 }
 
 // recordGrant takes a response of server that states a limit, and returns the limit of the whole client.
-func (g *grantTable) recordGrant(now time.Duration, server uint32, response *wire.Response) (limit int64, isSaturated bool) {
+func (g *grantTable) recordGrant(now time.Duration, server Destination, response *wire.Response) (limit int64, isSaturated bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	grant := g.byServer[server]
 	if grant == nil {
-		if grant = (&serverGrant{server: server}); g.byServer == nil {
-			g.byServer = map[uint32]*serverGrant{}
+		if grant = (&serverGrant{Destination: server}); g.byServer == nil {
+			g.byServer = map[Destination]*serverGrant{}
 		}
 		g.byServer[server], g.grants = grant, append(g.grants, grant)
 	}
@@ -101,7 +110,7 @@ func (g *grantTable) recordGrant(now time.Duration, server uint32, response *wir
 		g.updateMedianLocked(now)
 	}
 	g.updateWindowLocked(now, grant)
-	return g.medianLimit, g.isMostSaturated
+	return g.medianLimit, g.isMedianSaturated || g.isMostSaturated
 }
 
 // ageGrantsLocked forgets the silent servers, and the older responses of the others.
@@ -111,7 +120,7 @@ func (g *grantTable) ageGrantsLocked(now time.Duration) {
 	g.grants = slices.DeleteFunc(g.grants, func(grant *serverGrant) bool {
 		if now-grant.receivedAt > timeouts.Settling && !grant.window.hasWaiters() {
 			g.removeWindowLocked(grant)
-			delete(g.byServer, grant.server)
+			delete(g.byServer, grant.Destination)
 			return true
 		}
 		grant.responseCount *= decay
@@ -120,26 +129,30 @@ func (g *grantTable) ageGrantsLocked(now time.Duration) {
 	})
 }
 
-// updateMedianLocked weighs each grant by its responses. It omits the saturated servers unless they are the majority,
-// however many of the requests they get.
+// updateMedianLocked weighs each grant by its responses. Unless most servers are saturated, it omits those that may have a
+// window, however many of the requests they get.
 func (g *grantTable) updateMedianLocked(now time.Duration) {
-	saturatedCount, saturatedWeight := 0, 0.0
+	saturatedCount, omittedWeight := 0, 0.0
 	for _, grant := range g.grants {
 		if grant.isSaturated {
-			saturatedCount, saturatedWeight = saturatedCount+1, saturatedWeight+grant.responseCount
+			saturatedCount++
+		}
+		if grant.mayHaveWindow() {
+			omittedWeight += grant.responseCount
 		}
 	}
 	g.isMostSaturated, g.medianExpiresAt = 2*saturatedCount > len(g.grants), now+medianLifetime
 	remainingWeight := g.responseCount / 2
 	if !g.isMostSaturated {
-		remainingWeight -= saturatedWeight / 2
+		remainingWeight -= omittedWeight / 2
 	}
 	slices.SortFunc(g.grants, func(a, b *serverGrant) int { return cmp.Compare(a.limit, b.limit) })
 	for _, grant := range g.grants {
-		if grant.isSaturated && !g.isMostSaturated {
+		if grant.mayHaveWindow() && !g.isMostSaturated {
 			continue
 		}
-		if g.medianLimit, remainingWeight = grant.limit, remainingWeight-grant.responseCount; remainingWeight < 0 {
+		g.medianLimit, g.isMedianSaturated = grant.limit, grant.isSaturated
+		if remainingWeight -= grant.responseCount; remainingWeight < 0 {
 			return
 		}
 	}
@@ -147,7 +160,7 @@ func (g *grantTable) updateMedianLocked(now time.Duration) {
 
 // updateWindowLocked keeps a window for as long as transactions wait in it, so that they do not all start at once.
 func (g *grantTable) updateWindowLocked(now time.Duration, grant *serverGrant) {
-	isOutlier := grant.isSaturated && outlierFactor*grant.limit < g.medianLimit
+	isOutlier := grant.mayHaveWindow() && outlierFactor*grant.limit < g.medianLimit
 	if !isOutlier && !grant.window.hasWaiters() {
 		g.removeWindowLocked(grant)
 		return
@@ -198,7 +211,7 @@ type windowSlot struct {
 // Ticket lets a Runtime with several servers apply their windows to a request.
 type Ticket struct {
 	runtime *admissionRuntime
-	server  uint32 // of the last request
+	server  Destination // of the last request
 	// A transaction enters one window at most. A later wait would make its reads stale again, in every run.
 	hasEntered bool
 	hasStarted bool          // a server has answered one of its requests
@@ -207,9 +220,9 @@ type Ticket struct {
 	heldSlot   atomic.Pointer[windowSlot]
 }
 
-// EnterWindow precedes each sending of request, to the server with that ID. If it fails, the Runtime must return its error
+// EnterWindow precedes each sending of request to server. If it fails, the Runtime must return its error
 // instead. It does not block, and accepts a nil t.
-func (t *Ticket) EnterWindow(server uint32, request *wire.Request) error {
+func (t *Ticket) EnterWindow(server Destination, request *wire.Request) error {
 	if t == nil || request.RunningCount == 0 {
 		return nil
 	}
