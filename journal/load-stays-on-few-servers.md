@@ -24,6 +24,7 @@ were once the suspected cause of [needless ones](balancing-by-load.md#what-faile
 | Plan exactly even counts without the degraded servers (a trial patch) | 10 shards on each of 17 servers. Each change of a server's state would cause chains of transfers around the ring, and restart the plan. Not kept. |
 | Relieve only substitutes, with a tolerance | At most 11 instead of 22 shards, within 10 s. With 120 servers, of which 12 are unfit and one changes in each of 100 rounds: at most 12 instead of 20, for 5.1 transfers per round beside the 17 of the two servers that change. |
 | The same, where a new controller starts with every server fit | **Failed** on real processes: the counts alternated between 20 and 11. The relief moved shard 0, and with it the controller, whose first plan undid it. The first observation now counts at once, and shard 0 moves last. |
+| The same, with no plan for the end of the faults | **Failed** in a model-run test: after overlapping outages, 7 servers kept 16 to 22 shards for good, because a chain also moves fit servers' shards. The counts are now evened out once no server is unfit (`TestLeadersAreEvenAgainOnceNoServerIsUnfit`; 3 to 11 shards without that). |
 
 ## Sessions
 

@@ -70,3 +70,19 @@ func TestLoadIsBalancedWhileServersAreUnfit(t *testing.T) {
 		t.Errorf("the busiest server has %.2f times the mean load, expected at most %.2f", ratio, 1+leaderLimits.trigger)
 	}
 }
+
+// The relief of a substitute also moves the shards of fit servers, which no return of a first choice undoes.
+func TestLeadersAreEvenAgainOnceNoServerIsUnfit(t *testing.T) {
+	const serverCount, shardCount = 20, 170
+	layout := newTestLayout(t, serverCount, 0, shardCount, 2)
+	for _, isUnfit := range []map[uint32]bool{{1: true, 2: true, 4: true}, {2: true, 5: true, 6: true}, {}} {
+		applyPlan(layout, Cluster{IsUnfit: isUnfit, HasFitnessChanged: true})
+	}
+	ledCounts := make([]int, serverCount)
+	for _, leader := range listActingLeaders(layout, Cluster{}) {
+		ledCounts[leader-1]++
+	}
+	if slices.Max(ledCounts)-slices.Min(ledCounts) > 1 {
+		t.Errorf("the servers lead %v shards, expected a difference of at most 1", ledCounts)
+	}
+}

@@ -112,6 +112,9 @@ func PlanTarget(layout *wire.Layout, cluster Cluster) []*wire.ReplicaSet {
 	keepsReplicas := slices.EqualFunc(currentSets, a.sets, slices.Equal)
 	// Counts that are uneven after a finished plan are so because of load or substitutes. A server that is down makes them no less even.
 	keepsLeaders := keepsReplicas && (layout.FinishedInputsDigest == ComputeInputsDigest(layout, cluster) || cluster.suspendsBalancing(layout))
+	if cluster.HasFitnessChanged && len(cluster.IsUnfit) == 0 {
+		keepsLeaders = false // the last substitute is gone
+	}
 	firstChoices := a.chooseLeaders(layout.Shards, !keepsLeaders)
 	balancesLoad := cluster.Loads != nil && keepsReplicas
 	isUnavailable := func(server serverLoad) bool { return server.isDown || server.isLeaving || server.isUnfit }
