@@ -54,6 +54,8 @@ The first second has under half of the later rate in both builds.
 
 ## Open
 
+- **With a maximum queue delay of 100 ms, the goodput has not improved, and may have fallen.** In alternating runs of `qgraph bench overload --groups --server-cpus 1 --duration 4s` on three cores, it was 69, 68 and 62% after the change,
+  and 99 and 80% before. That is 10,194, 9,755 and 7,662 a second, against 12,436 and 9,207. The cause was not isolated. The session server could still have a window in these runs and in those above.
 - The failures' p99 in those runs is above the 0.7 s of release b69ded6. The rate of a queue falls severalfold while the limits settle, so waiters turn out to be late only after a second.
 - Hundreds of small clients each have too few starts to measure a rate within 100 ms. In `TestFirstRefusalsAreFastByDefault`, 41 of 15,420 transactions are refused after 2.25 s, and all others commit. It is expected to fail.
 
