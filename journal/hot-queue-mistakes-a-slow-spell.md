@@ -1,4 +1,4 @@
-# A hot object's queue mistook a slow spell for an overload
+# A hot object's queue mistakes a slow spell for an overload (open)
 
 **Found by** `TestWorkersThatWaitHalfTheirTimeoutAreNotRefused`, after an unrelated change of the schedule. 200 workers update pairs of four objects, with a p99 of 600 ms and a timeout of 1 s.
 One simulated round of 10 s in 60 had about 100 refusals. With 230 workers, a round had 81 on average (16 seeds).
@@ -39,5 +39,5 @@ In an overload of pairs of eight objects, the order of age lowers the commits by
 
 ## Test
 
-`TestWorkersThatWaitTwoThirdsOfTheirTimeoutAreNotRefused` and `TestLockThatIsReleasedDuringItsLoadIsNotGranted`. The first now runs for two minutes without a pause, instead of up to 100 rounds of 10 s, which would meet such a wait.
+`TestOverlappingQueuesAreServedInTheOrderOfAge` and `TestLockThatIsReleasedDuringItsLoadIsNotGranted`. `TestWorkersThatWaitTwoThirdsOfTheirTimeoutAreNotRefused` is still expected to fail: about one round in 25 has refusals, instead of one in six.
 Fixes 3 and 5, and the front end's release in 4, have no test of their own.

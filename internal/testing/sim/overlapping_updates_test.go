@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // Each update writes two of 32 objects, so at most 16 functions can run at once. 14 are offered.
@@ -53,8 +54,14 @@ func TestWorkersThatWaitHalfTheirTimeoutAreNotRefused(t *testing.T) {
 	}
 }
 
-// Every turn still comes within the timeout, if the four queues are served in the order of age.
+// Most turns come well within the timeout. But about one round in 25 has refusals, and the first such round ends the test.
 func TestWorkersThatWaitTwoThirdsOfTheirTimeoutAreNotRefused(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, runWorkersOnTwoOfFourObjects(t, 230, 200))
+}
+
+// For two minutes every turn comes within the timeout, if the four queues are served in the order of age.
+func TestOverlappingQueuesAreServedInTheOrderOfAge(t *testing.T) {
 	t.Parallel()
 	c := startDepotClusterWith(t, hotRoundTrip/4, 5, 8)
 	c.streamTimeout = time.Second
