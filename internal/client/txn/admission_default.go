@@ -20,32 +20,43 @@ const (
 	shortQueueDuration = 10 * time.Second
 )
 
-// lastingOverload caps a queue while its refusals continue. The zero value has seen none.
+// lastingOverload caps a queue while its refusals continue. The zero value has seen none. Callers with clearly
+// different timeouts do not affect each other: a wait that is too long for one is normal for the other.
 type lastingOverload struct {
+	timeout                       time.Duration // of the first refusal
 	firstRefusalAt, lastRefusalAt time.Duration
 	limiter                       queuedelay.Limiter
 	limiterEndsAt                 time.Duration
 }
 
-func (o *lastingOverload) isRefusing(now time.Duration) bool {
-	return o.lastRefusalAt != 0 && now-o.lastRefusalAt <= timeouts.Settling
+// isRefusing reports whether arrivals with about timeout or more have just been refused.
+func (o *lastingOverload) isRefusing(now, timeout time.Duration) bool {
+	return now-o.lastRefusalAt <= timeouts.Settling && timeout <= o.timeout/2*3
+}
+
+// extend counts a refusal, unless its timeout is clearly shorter than that of o.
+func (o *lastingOverload) extend(now, timeout time.Duration) (isCounted bool) {
+	if isCounted = timeout >= o.timeout/2; isCounted {
+		o.lastRefusalAt = now
+	}
+	return isCounted
 }
 
 // admit reports whether an arrival with timeout may join a queue of length waiters, whose oldest has oldestAge.
 func (o *lastingOverload) admit(now, timeout, oldestAge time.Duration, length int) bool {
-	if now >= o.limiterEndsAt || !o.isRefusing(now) || o.limiter.Admit(now, timeout/lastingDelayDivisor, oldestAge, length) {
+	if now >= o.limiterEndsAt || !o.isRefusing(now, timeout) || o.limiter.Admit(now, timeout/lastingDelayDivisor, oldestAge, length) {
 		return true
 	}
-	o.lastRefusalAt = now
+	o.extend(now, timeout)
 	return false
 }
 
 // recordRefusal follows an arrival with timeout that a queue with startInterval could not have served in time.
 func (o *lastingOverload) recordRefusal(now, timeout, startInterval time.Duration) {
-	if !o.isRefusing(now) {
-		o.firstRefusalAt, o.limiterEndsAt = now, 0
+	if !o.isRefusing(now, timeout) {
+		o.timeout, o.firstRefusalAt, o.limiterEndsAt = timeout, now, 0
 	}
-	if o.lastRefusalAt = now; now-o.firstRefusalAt >= timeouts.Settling && now >= o.limiterEndsAt {
+	if o.extend(now, timeout) && now-o.firstRefusalAt >= timeouts.Settling && now >= o.limiterEndsAt {
 		maxDelay := timeout / lastingDelayDivisor
 		o.limiter, o.limiterEndsAt = queuedelay.Limiter{}, now+shortQueueDuration
 		o.limiter.RecordExpiry(now, maxDelay, int(maxDelay/startInterval))
@@ -57,7 +68,7 @@ func (o *lastingOverload) recordRefusal(now, timeout, startInterval time.Duratio
 func (a *admission) chooseOverloadDelay(ctx context.Context, runtime Runtime) time.Duration {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if remaining, hasDeadline := runtime.GetRemainingTime(ctx); hasDeadline && a.overload.isRefusing(runtime.GetMonotonicTime()) {
+	if remaining, hasDeadline := runtime.GetRemainingTime(ctx); hasDeadline && a.overload.isRefusing(runtime.GetMonotonicTime(), remaining) {
 		return remaining / lastingDelayDivisor
 	}
 	return 0

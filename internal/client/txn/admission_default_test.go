@@ -178,3 +178,27 @@ func TestRefusalsByWindowsKeepTheClientsQueueShort(t *testing.T) {
 		}
 	})
 }
+
+// The workers wait for 2 s of their 10 s.
+func TestRefusalsOfShortTimeoutsDoNotShortenTheQueueOfLongOnes(t *testing.T) {
+	runModel(t, func(t *testing.T, c *modelCluster) {
+		end := time.Now().Add(5 * time.Second)
+		for range 2 * modelCapacity {
+			c.transactions.Go(func() {
+				for time.Now().Before(end) {
+					ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+					c.runTransaction(t, ctx, c.commit)
+					cancel()
+				}
+			})
+		}
+		for time.Sleep(time.Second); time.Now().Before(end); time.Sleep(200 * time.Millisecond) {
+			ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+			slot, _ := c.admission.admit(ctx, c, 0) // it is refused
+			c.admission.release(c, slot)
+			cancel()
+		}
+		c.transactions.Wait()
+		c.expectNoRefusal(t)
+	})
+}
