@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"context"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/queuedelay"
@@ -60,28 +59,6 @@ func (o *lastingOverload) recordRefusal(now, timeout, startInterval time.Duratio
 		maxDelay := timeout / lastingDelayDivisor
 		o.limiter, o.limiterEndsAt = queuedelay.Limiter{}, now+shortQueueDuration
 		o.limiter.RecordExpiry(now, maxDelay, int(maxDelay/startInterval))
-	}
-}
-
-// chooseOverloadDelay returns the maximum delay in a window for a transaction that has passed a, or 0 for the default.
-// While a refuses arrivals, a window need not find out for itself that the load is no burst.
-func (a *admission) chooseOverloadDelay(ctx context.Context, runtime Runtime) time.Duration {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if remaining, hasDeadline := runtime.GetRemainingTime(ctx); hasDeadline && a.overload.isRefusing(runtime.GetMonotonicTime(), remaining) {
-		return remaining / lastingDelayDivisor
-	}
-	return 0
-}
-
-// recordWindowRefusal follows the refusal of a transaction that had passed a, while most servers are saturated. Such
-// refusals empty the queue of a, although the overload lasts.
-func (a *admission) recordWindowRefusal(ctx context.Context, runtime Runtime) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if remaining, hasDeadline := runtime.GetRemainingTime(ctx); hasDeadline {
-		startInterval := remaining / lastingDelayDivisor / time.Duration(a.queue.Len()+1) // keeps the queue's length
-		a.overload.recordRefusal(runtime.GetMonotonicTime(), remaining, max(startInterval, 1))
 	}
 }
 

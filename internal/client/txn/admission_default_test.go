@@ -154,31 +154,6 @@ func TestLastingOverloadWithLongTimeoutsIsRefusedByDefault(t *testing.T) {
 	})
 }
 
-func TestRefusalsByWindowsKeepTheClientsQueueShort(t *testing.T) {
-	runModel(t, func(t *testing.T, c *modelCluster) {
-		const timeout = 3 * time.Second
-		admit := func() error {
-			ctx, cancel := context.WithTimeout(t.Context(), timeout)
-			defer cancel()
-			c.admission.recordWindowRefusal(ctx, c)
-			slot, err := c.admission.admit(ctx, c, 0)
-			c.admission.release(c, slot)
-			return err
-		}
-		for c.GetMonotonicTime() < 2*timeouts.Settling {
-			time.Sleep(timeouts.Poll)
-			_ = admit() // it finds a free slot
-		}
-		c.admission.obeyLimit(c.GetMonotonicTime(), 1, true)
-		defer c.admission.release(c, c.admission.tryAdmit(c.GetMonotonicTime()))
-		c.transactions.Go(func() { _ = admit() })
-		time.Sleep(timeout / 10)
-		if err := admit(); !errors.Is(err, ErrOverloaded) {
-			t.Errorf("an arrival behind a wait of %v got %v, expected ErrOverloaded", timeout/10, err)
-		}
-	})
-}
-
 // The workers wait for 2 s of their 10 s.
 func TestRefusalsOfShortTimeoutsDoNotShortenTheQueueOfLongOnes(t *testing.T) {
 	runModel(t, func(t *testing.T, c *modelCluster) {

@@ -38,7 +38,6 @@ func (r *admissionRuntime) Call(
 	r.describeRequest(request)
 	switch response, sent, err = r.Runtime.Call(ctx, request, options); {
 	case err == nil && options.Ticket != nil:
-		options.Ticket.hasStarted = true
 		r.observeResponse(options.Ticket.server, response, request.MaxQueueDelayMs)
 	case err == nil:
 		r.observeResponse(Destination{}, response, request.MaxQueueDelayMs)

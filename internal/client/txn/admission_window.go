@@ -23,8 +23,7 @@ import (
 const (
 	// A saturated server gets a window if the median grant is over outlierFactor times its own.
 	outlierFactor = 2
-	// minWindowLimit absorbs the random bursts of a client whose share of a server is about one transaction. It does
-	// not apply while most servers are saturated, when it could be most of the client's limit.
+	// minWindowLimit absorbs the random bursts of a client whose share of a server is about one transaction.
 	minWindowLimit = 4
 	// medianLifetime is the time between two computations of the median grant of several servers.
 	medianLifetime = limitLifetime / 5
@@ -60,9 +59,6 @@ func (g *serverGrant) mayHaveWindow() bool { return g.isSaturated && g.IsDirect 
 type serverWindow struct {
 	*admission
 	fraction atomic.Uint64 // the math.Float64bits of that server's fraction of the responses
-	// While most servers are saturated, the client's own limit protects that one from the transactions that began elsewhere.
-	// Their reads would become stale in the window's queue, and no server could spare the capacity for their reruns.
-	isMostSaturated atomic.Bool
 }
 
 // grantTable has the grants of the servers that have responded recently. The zero value is empty.
@@ -159,9 +155,10 @@ func (g *grantTable) updateMedianLocked(now time.Duration) {
 }
 
 // updateWindowLocked keeps a window for as long as transactions wait in it, so that they do not all start at once.
+// While most servers are saturated, only the client's limit applies, and the waiters of a removed window start in turn.
 func (g *grantTable) updateWindowLocked(now time.Duration, grant *serverGrant) {
 	isOutlier := grant.mayHaveWindow() && outlierFactor*grant.limit < g.medianLimit
-	if !isOutlier && !grant.window.hasWaiters() {
+	if g.isMostSaturated || !isOutlier && !grant.window.hasWaiters() {
 		g.removeWindowLocked(grant)
 		return
 	}
@@ -171,12 +168,7 @@ func (g *grantTable) updateWindowLocked(now time.Duration, grant *serverGrant) {
 	}
 	fraction := grant.responseCount / g.responseCount
 	grant.window.fraction.Store(math.Float64bits(fraction))
-	grant.window.isMostSaturated.Store(g.isMostSaturated)
-	limit := int64(math.Ceil(float64(grant.limit) * fraction))
-	if !g.isMostSaturated {
-		limit = max(limit, minWindowLimit)
-	}
-	grant.window.obeyLimit(now, limit, grant.isSaturated)
+	grant.window.obeyLimit(now, max(int64(math.Ceil(float64(grant.limit)*fraction)), minWindowLimit), grant.isSaturated)
 }
 
 func (g *grantTable) removeWindowLocked(grant *serverGrant) {
@@ -214,7 +206,6 @@ type Ticket struct {
 	server  Destination // of the last request
 	// A transaction enters one window at most. A later wait would make its reads stale again, in every run.
 	hasEntered bool
-	hasStarted bool          // a server has answered one of its requests
 	isExempt   bool          // for the current request
 	fullWindow *serverWindow // the cause of the last ErrWindowFull
 	heldSlot   atomic.Pointer[windowSlot]
@@ -231,12 +222,8 @@ func (t *Ticket) EnterWindow(server Destination, request *wire.Request) error {
 	if window == nil {
 		return nil
 	}
-	switch now := t.runtime.GetMonotonicTime(); {
-	case t.hasEntered || t.isExempt:
-	case t.hasStarted && window.isMostSaturated.Load():
-		t.holdSlot(window, window.resume(now))
-	default:
-		id := window.tryAdmit(now)
+	if !t.hasEntered && !t.isExempt {
+		id := window.tryAdmit(t.runtime.GetMonotonicTime())
 		if id == 0 {
 			t.fullWindow = window
 			return ErrWindowFull
@@ -266,14 +253,9 @@ func (t *Tx) waitForWindow() error {
 	window, maxDelay := t.ticket.fullWindow, t.options.MaxQueueDelay
 	if maxDelay > 0 { // it covers both of the client's queues
 		maxDelay = max(maxDelay-t.options.queuedFor, time.Millisecond)
-	} else {
-		maxDelay = t.admission.chooseOverloadDelay(t.ctx, t.engine.runtime)
 	}
 	id, err := window.admit(t.ctx, t.engine.runtime, maxDelay)
 	if errors.Is(err, errNotAdmitted) {
-		if t.options.MaxQueueDelay <= 0 && window.isMostSaturated.Load() {
-			t.admission.recordWindowRefusal(t.ctx, t.engine.runtime)
-		}
 		return errNotAdmittedToWindow
 	} else if err != nil {
 		return err
