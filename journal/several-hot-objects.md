@@ -1,4 +1,4 @@
-# Updates of several hot objects share one queue
+# Updates of several hot objects are refused far below the limit (open)
 
 ## Problem
 
@@ -15,7 +15,7 @@ The limit is the same workload with one more object that every update writes: on
 |---|---|
 | The leaders merge queues whose locks keep restarting | Not built. The merged queue has no restarts, so nothing tells when to split it, and a leader cannot see whether a client has several requests to batch. |
 | A request joins any waiting request of its client that it conflicts with | Not built. One transfer would join two hot depots. |
-| **While over a quarter of a client's requests conflict with a waiting one in another queue, all on a connected set of keys also lock one of them** | Chosen (`client/txn/lock_groups.go`). It needs no new message, and ends by itself when nothing waits. |
+| **While over a quarter of a client's requests conflict with a waiting one in another queue, all on a connected set of keys also lock one of them** | Built, and removed again, because it [couples the objects](#why-it-was-removed). It is `client/txn/lock_groups.go` in 2174efd5, and needs no new message. |
 
 The shared key is the one with the lowest hash, so that the clients agree without a message.
 
@@ -23,7 +23,7 @@ The shared key is the one with the lowest hash, so that the clients agree withou
 
 The simulator, with five servers and a round trip of 3 ms, for 4 s from a cold start. Cells are p50 and p99 in ms, and refusals, of one seed.
 
-| objects per update, clients, rate | before | after | limit |
+| objects per update, clients, rate | without | with a shared key | limit |
 |---|--:|--:|--:|
 | 3 of 10, 64, 1,000 | 1,288; 2,697; 1,077 | 156; 1,554; 0 (four seeds) | 113; 251; 0 |
 | 3 of 50, 64, 1,000 | 799; 2,482; 0 | 392; 1,564; 0 (four seeds) | 115; 258; 0 |
@@ -41,21 +41,22 @@ The p99 is the first two seconds, in which the clients notice the overlap. In ru
 
 - Sharing the key that a leader had last named in a redirect. Most redirects only name a leader, so the clients kept disagreeing: 256 workers on 2 of 10 objects committed 9,400 in 0.7 s, instead of 16,600.
 - Ignoring requests whose keys had equal counts delayed the start: a p99 of 2.0 s instead of 1.6.
-- Forgetting the keys whenever there were too many. Each new table was small at first, so `bench reassign --fleet tiny --clients 4` shared keys again and again, and one run of two lost 14%. A full table now stays for 10 s.
+- Forgetting the keys whenever there were too many. Each new table was small at first, so `bench reassign --fleet tiny --clients 4` shared keys again and again, and one run of two lost 14%. A full table then stayed for 10 s.
 
-## Lost shards
+## Why it was removed
 
-A model-run test on real processes killed three of nine servers, so that one of six hot objects lost its shard.
+A model-run test on real processes showed that one object's trouble then reaches all others, which breaks two promises that separate queues keep.
 
-- **The shared key was on the lost shard,** and stayed in all requests. They got no lock, and 8 to 34% of the updates on healthy shards reached their deadline. A client now forgets its keys when a lock request meets a fault.
-- **Open:** in two of three runs the coordinator failed too, and [one pending batch](pending-batch-locks-other-shards.md) locked all six objects. Without shared keys no healthy update failed, in five runs.
-  Sharing only after a wait of 250 ms would make that rarer, but not impossible. It cost 256 workers four fifths of their commits, and raised the first seconds' p99 to 2.1 to 2.5 s, so it was not kept.
+- **A slow object delays the others (P27).** With 30 workers of 30 ms on one of six objects, 64 to 85% of the updates that never touched it were refused, instead of none. The sharing never stopped, because it made the waits longer.
+- **[One pending batch](pending-batch-locks-other-shards.md) locks all objects (B5),** after the loss of a shard and its coordinator, in two of three runs. That follows from batching transactions with no object in common.
+- **The shared key can be on a lost shard (B5).** 50 to 73% of the updates on healthy shards then failed. Forgetting the keys at a fault fixed that in the simulator.
 
-## What remains
+Sharing only after a wait of 250 ms would make these rarer, but not impossible. It cost 256 workers four fifths of their commits, and raised the first seconds' p99 to 2.1 to 2.5 s.
 
-- Calls run at the leader of their own key, and only their reruns share a queue. Calls that all name the same key reach the limit.
-- The TypeScript client shares no key. Nor does a function that takes over a quarter of a round trip, or a client with over 128 overlapping hot objects.
+## Next idea
+
+An application can reach the limit, with the same coupling, by writing one common object in each such transaction. Without that, only cheaper turns help: most are spent on restarts and on locking the other shards.
 
 ## Test
 
-`TestUpdatesOfSeveralHotObjectsShareBatches`, `TestSharedQueueOnALostShardDoesNotBlockOtherObjects` and `TestOnlyRequestsOnAFewConnectedObjectsShareAKey`.
+`TestUpdatesOfSeveralHotObjectsAreNotRefused`, expected to fail.

@@ -127,7 +127,7 @@ func (p *Pool) routeCall(ctx context.Context, sessionServer *Connection, request
 	if options.LeaderLocation != 0 {
 		p.requireRoutes(sessionServer, now)
 	}
-	if options.LeaderAddress != "" {
+	if request.GetLock().GetQueueKey() != "" {
 		p.correctRoutes(sessionServer, now)
 	}
 	routes, prefersSessionServer := p.getRoutes(sessionServer, now), false

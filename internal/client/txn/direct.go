@@ -23,7 +23,6 @@ type keyCounts struct {
 	mutex        sync.Mutex
 	byHash       map[uint64]int
 	requestCount int
-	groups       lockGroups
 }
 
 func (k *keyCounts) halveCounts() {
@@ -36,9 +35,11 @@ func (k *keyCounts) halveCounts() {
 	k.byHash = halved
 }
 
-// chooseQueueLocked counts a request for entries, and returns the location and the hash of the most requested one. location is 0
+// chooseLockLocation counts a request for entries, and returns the location of the most requested one. It returns 0
 // for a tie between shards, because the session server sees more requests.
-func (k *keyCounts) chooseQueueLocked(entries []entry) (location uint32, hash uint64) {
+func (k *keyCounts) chooseLockLocation(entries []entry) (location uint32) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
 	if k.requestCount%keyCountHalfLife == 0 {
 		k.halveCounts()
 	}
@@ -55,20 +56,19 @@ func (k *keyCounts) chooseQueueLocked(entries []entry) (location uint32, hash ui
 			count--
 		}
 		if count > highestCount {
-			location, hash, highestCount = wire.EncodeLocation(e.getShard()), e.hash, count
+			location, highestCount = wire.EncodeLocation(e.getShard()), count
 		} else if count == highestCount && location != wire.EncodeLocation(e.getShard()) {
 			location = 0
 		}
 	}
-	return location, hash
+	return location
 }
 
 // preferKey makes key the most requested one.
-func (k *keyCounts) preferKey(key string, location uint32) {
+func (k *keyCounts) preferKey(key string) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	k.byHash[keyspace.HashKey(key)] += keyCountHalfLife
-	k.groups.recordRedirect(key, location)
 }
 
 // sendLockRequest sends request, and follows its redirects. sentAt is the time of the last call.
@@ -82,9 +82,9 @@ func (t *Tx) sendLockRequest(request *wire.Request) (response *wire.Response, se
 		if err != nil || redirect == nil || redirect.Lock != 0 {
 			return response, sentAt, err
 		}
+		engine.keyCounts.preferKey(redirect.Key)
 		lock.QueueKey, lock.TimeoutMs = redirect.Key, t.getTimeoutMs()
 		t.lockLocation, t.leaderAddress = wire.EncodeLocation(redirect.Shards[0]), redirect.LeaderAddress
-		engine.keyCounts.preferKey(redirect.Key, t.lockLocation)
 	}
 }
 

@@ -226,9 +226,9 @@ func (t *Tx) requestLock() error {
 	defer t.resumeSlot()
 	m := engine.batches.addMember(engine.runtime.DrawRandom(), t.options.Tag)
 	request := t.buildLockRequest(m.id)
-	leaveGroup := t.joinGroup(request.GetLock())
+	t.lockLocation = cmp.Or(
+		engine.keyCounts.chooseLockLocation(t.locking.entries), locateWrittenScan(t.locking.scans, t.locking.entries))
 	response, sentAt, err := t.sendLockRequest(request)
-	leaveGroup(errors.Is(err, ErrConnectionLost) || response.GetFailure() != nil && !isCausedByContention(response.Failure.Code))
 	grant := response.GetGrant()
 	t.locking.wasDenied = err != nil || grant == nil
 	if t.locking.wasDenied {

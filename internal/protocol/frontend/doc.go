@@ -76,8 +76,7 @@
 //     release a grant whose update has been cancelled. A client that lets a lease expire in silence gets no grant until
 //     it sends anything, or for twice as long as it has been silent. A cancelled update withdraws its request.
 //
-// A lock that already has a key passes the requests for its other keys, unless they are older by over 200 ms. A Go client
-// whose waiting requests conflict across queues adds one key to them all, and so gets one queue (client/txn/lock_groups.go).
+// A lock that already has a key passes the requests for its other keys, unless they are older by over 200 ms.
 //
 // A run that scans and writes one shard, as a queue's consumer does, queues for the start of its range after one
 // conflict, and its grant has the range's first page (lock_scans.go). A function that takes over 20 ms is slow. After a
