@@ -57,13 +57,17 @@ func TestRollingUpgradeMigratesIndexes(t *testing.T) {
 		putObject(t, client, "user/lower", `{"name":"\uab70\uab71"}`)
 		createReleasedIndex("name", "--prefix=user/", "--field=name:nocase")
 		upgrade(servers[:2])
-		// The last restart must not reopen the live query.
-		watchingClient := connect(t, qgraph.Config{Addresses: servers.listAddresses()[:1], DisableDiscovery: true})
-		watcher, err := watchingClient.Watch(newStepContext(t), qgraph.WatchOptions{Query: &qgraph.Query{Index: "name", Equal: []any{"ANN"}}})
-		requireNoError(t, err)
-		defer watcher.Close()
-		_, err = watcher.Next(newStepContext(t))
-		requireNoError(t, err)
+		// The last restart may reopen the live query of client, but not that of pinnedClient.
+		pinnedClient := connect(t, qgraph.Config{Addresses: servers.listAddresses()[:1], DisableDiscovery: true})
+		var watchers []*qgraph.Watcher
+		for _, watchingClient := range []*qgraph.Client{client, pinnedClient} {
+			watcher, err := watchingClient.Watch(newStepContext(t), qgraph.WatchOptions{Query: &qgraph.Query{Index: "name", Equal: []any{"ANN"}}})
+			requireNoError(t, err)
+			defer watcher.Close()
+			_, err = watcher.Next(newStepContext(t))
+			requireNoError(t, err)
+			watchers = append(watchers, watcher)
+		}
 		upgrade(servers[2:])
 		waitForOutput(t, "user/lower\nuser/upper\n", "scan", "--index=name", "--equal=ᎠᎡ", "--keys-only", address)
 		waitUntil(t, func() error {
@@ -73,9 +77,12 @@ func TestRollingUpgradeMigratesIndexes(t *testing.T) {
 			return nil
 		})
 		putObject(t, client, "user/ann", `{"name":"Ann"}`)
-		for frame := (qgraph.Frame{}); len(frame.Objects) == 0; {
-			frame, err = watcher.Next(newStepContext(t))
-			requireNoError(t, err)
+		for _, watcher := range watchers {
+			for hasObjects := false; !hasObjects; {
+				frame, err := watcher.Next(newStepContext(t))
+				requireNoError(t, err)
+				hasObjects = len(frame.Objects) > 0
+			}
 		}
 	}
 	expectSuccess(t, "verify", address)
