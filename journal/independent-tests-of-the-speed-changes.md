@@ -1,0 +1,39 @@
+# Independent tests of the speed changes
+
+The speed changes are the commits after add44365. The models that tested them wrote none of them.
+
+## Changed tests
+
+A model-run review compared each test of add44365 that was changed or deleted with its successor. Where the successor could be easier, it ran the original against the new code.
+
+| test | change | verdict |
+|---|---|---|
+| `TestWorkersThatWaitTwoThirdsOfTheirTimeoutAreNotRefused` | One run of 2 minutes replaced 100 rounds of 10 s, and the bug was called fixed. | **Eased, and restored** as an expected failure. The original had 114 refusals in round 26; before, one round in six had some. The [bug](hot-queue-mistakes-a-slow-spell.md) is rarer, but open. |
+| `TestRollingUpgradeMigratesIndexes` | The watcher keeps to one server. | Stricter, but it lost the watcher whose session server may restart. It now has both, and passed 3 of 3 runs. |
+| `TestWatchesContinueWithoutTransferringUnchangedObjects` | The boards reconnect after the write. | Kept, because the original's pause never applied to watchers. The original now fails for a prefix, with 4 bodies instead of 3: a commit during a load arrives twice. add44365 does that too. Of 40 write times within 20 ms of the crash, 10 failed there and 21 now. |
+| `TestLeaderWithAColdCacheAnswersAsFastAsItsDiskAllows` | Storage reads end within the tick, instead of at its end. | Eased, and kept. With the original timing, 10,000 versions take 80 ticks, against 23 from the cache, so that expected failure would remain. The limit of 128 reads in progress causes it, and is deliberate. |
+| `TestTickInspectsABoundedNumberOfQuestions` | It removes the keys directly. | As strict. With the original message, a tick also takes 452 questions at both sizes. |
+| `TestSaturatedServerLowersALimitByItsFractionOfTheRequests` | Replaced by a test of equal shares. | Its rule was [replaced](slow-server-limits-all-transactions.md), and two tests in the simulator check its purpose. A client of add44365 loses that rule, which 65449ab did not have. |
+| The two searches for failing seeds | Replaced by directed scenarios | Still expected failures, with the same limits, and now with controls |
+| `TestTransfersWaitForAtMostOneOfSeveralSlowUpdates` | 40 rounds instead of 10 | Still an expected failure, and stricter |
+| Two tests of the package `watch` | The frames of different clients have another order. | As strict. That order is not promised. |
+| 15 other tests of known bugs | Only the marker is gone. | The same limits, timing and workloads |
+| Three planted bugs | They follow the new lookup of locks. | The same faults, by reading |
+
+The other edits follow signatures, or add cases. The simulator now counts a pause as stolen CPU time, and gives the session of the function calls its real principal. Both follow the real server.
+
+## Watches
+
+Two model-run tests used separate processes on one busy machine. Each value lists the versions of its writer's other keys, so every frame can be checked as a snapshot. A planted bug in the resumption caused 992 bad frames.
+
+| | first test | second test, after the fixes |
+|---|---|---|
+| Crashes, pauses, cut links, lost and outdated disks, joins and slow readers, with the runs of the upgrades | No bad frame among 757,476, under 328 faults | None among 642,110 of the Go client and 146,764 over HTTP, under 140 faults |
+| Upgrade from 65449ab | No bad frame | No bad frame, with that release's client |
+| Upgrade from add44365 | **1,060 bad frames** ([fixed](watches-at-a-new-leader.md#a-wrong-frame-on-the-way)) | No bad frame, with 5 and with 12 servers |
+| A departure from an earlier subscription | **A torn frame** in a unit test (fixed likewise) | That test passes. |
+| A stale hint to a shard that loses its majority | Suspected | 36 of 36 watches and live queries opened within 0.2 s. A build from before the [fix](opening-a-watch-of-a-group.md) stalled two for the test's 12 s. |
+
+- **A client that only watches leaves a paused server later.** Its longest gap between frames rose from 1.2 to 1.4 s, and with two paused servers to 2.4 s.
+- **12,000 waits for one key** all ended within 1 s of the write, in 16 rounds, of which 9 had a crash. In one of those, 452 ended with `ErrOverloaded`; on add44365 none did. With 24,000 waits, up to 5,000 exceed the server's limit of requests in both versions.
+- **A read with a stale hint can fail,** in add44365 too. That [bug is open](read-with-a-stale-hint-fails.md).
