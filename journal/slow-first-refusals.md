@@ -21,7 +21,7 @@ A pool of workers that retry also looks like an overload for as long as it is re
 ## Fix
 
 - Each refused arrival also refuses up to four of the newest waiters that would expire at 7/8 of the measured rate. A burst that has ended causes no such refusal.
-- After a second of refusals, the client keeps its waits under a twelfth of the timeout. That ends after a second without a refusal, and is lifted once every 10 s.
+- After a second of refusals, the client keeps its waits under a twelfth of the timeout. That ends after a second without a refusal, and is lifted once every 10 s. It spares callers with much longer timeouts.
 - A new client runs 16 transactions until its first grant. A server withdraws the 64 while it is saturated or has over 128 transactions, and restores them gradually. A busy server's share grows by a tenth to a quarter per window.
 
 TypeScript has only the second of these.
@@ -34,31 +34,34 @@ TypeScript has only the second of these.
 | The same, but 64 after 100 ms without a response | Failures took 2.3 s in two runs of three. |
 | Cut the share by 2 divided by the congestion | No gain above the noise. |
 | Cap only the queue's length | Refusals by [windows](slow-server-limits-all-transactions.md) empty the client's queue at a high rate. When they ended, that length took over 2 s. The oldest waiter's age now counts too. |
+| Apply both rules to all waiters | A model-run test showed that five short timeouts a second then got a pool with long ones refused. |
 
 ## Results
 
 In the model of one client at five times the capacity for 10 s, the slowest refusal took 2.25 s, and the median wait 1.5 s. They now take under 0.7 s and under 0.25 s.
 
-`qgraph bench regional --groups --rate 45000 --warm-up 0s --duration 6s` offered five servers on three cores about six times their capacity, from 64 new clients. The machine was busy, and runs alternated.
-The builds also differ in other changes. Percentages are of the mean of the six closed loops.
+`qgraph bench regional --groups --rate 45000 --warm-up 0s --duration 6s` offered five servers on three cores about five times their capacity, from 64 new clients. The machine was busy, and runs alternated.
+The builds also differ in other changes. Percentages are of the mean of the four closed loops.
 
 | | before | after |
 |---|--:|--:|
-| Closed loop of 256, per second | 7,761; 7,653; 7,488 | 7,515; 7,770; 8,470 |
-| Goodput | 38, 73, 69% | 104, **68**, 99, 88, 122% |
-| p99 of the failures, s | 3.5, 2.4, 2.4 | 1.7, 1.2, 1.4, 0.9, 1.5 |
+| Closed loop of 256, per second | 10,008; 8,677 | 10,230; 9,138 |
+| Goodput | 94, 70, 89% | **78, 78, 79%** |
+| p99 of the failures, s | 2.3, 2.4, 2.3 | 0.89, 0.93, 0.96 |
 
-The first second has under half of the later rate in both builds.
+An earlier version, which kept its windows in an overload, had 68 to 122% against 38 to 73% on a busier machine, and a p99 of 0.9 to 1.7 s.
+
+The first second has about half of the later rate in both builds.
 
 **Costs.** A new client needs two more round trips, and 25 ms, to reach 64 transactions. A pool of workers that has been refused for a second, and normally waits for over a twelfth of its timeout, is refused for up to 10 s more.
 
 ## Open
 
-- **With a maximum queue delay of 100 ms, the goodput has not improved, and may have fallen.** In alternating runs of `qgraph bench overload --groups --server-cpus 1 --duration 4s` on three cores, it was 69, 68 and 62% after the change,
-  and 99 and 80% before. That is 10,194, 9,755 and 7,662 a second, against 12,436 and 9,207. The cause was not isolated. The session server could still have a window in these runs and in those above.
+- **The goodput is not reliably 85%, and no gain is shown.** It reaches 91 to 100% from the fifth second. With a maximum queue delay of 100 ms, `qgraph bench overload --groups --server-cpus 1 --duration 4s` on three cores
+  had 96 and 72%, against 79 and 89% before. Part of the first seconds' loss is that of new clients without routes or location hints; that part was not measured.
 - The failures' p99 in those runs is above the 0.7 s of release b69ded6. The rate of a queue falls severalfold while the limits settle, so waiters turn out to be late only after a second.
 - Hundreds of small clients each have too few starts to measure a rate within 100 ms. In `TestFirstRefusalsAreFastByDefault`, 41 of 15,420 transactions are refused after 2.25 s, and all others commit. It is expected to fail.
 
 ## Tests
 
-`TestOverloadHasQuickRefusalsAndThenShortWaitsByDefault`, `TestWorkerPoolRecoversFromALastingOverloadByDefault`, `TestRefusalsByWindowsKeepTheClientsQueueShort` and `TestLimitsOfManyClientsRiseGraduallyAfterSaturation`.
+`TestOverloadHasQuickRefusalsAndThenShortWaitsByDefault`, `TestWorkerPoolRecoversFromALastingOverloadByDefault`, `TestRefusalsOfShortTimeoutsDoNotShortenTheQueueOfLongOnes` and `TestLimitsOfManyClientsRiseGraduallyAfterSaturation`.

@@ -35,13 +35,13 @@ A client learns a transaction's servers only as the function runs. But a wait is
 server's fraction of the responses. A transaction enters it at its first request to that server, and holds no slot of the client while it waits. It enters one window at most, and none under an advisory lock.
 The client reports the window's count to that server, whose floors of 32 and 64 transactions then refer to what it really has. No message has changed.
 
-A window has at least 4 slots, because a client's share of one of 120 servers is about one transaction, and arrivals are random. While most servers are saturated, it may have 1, and a transaction that has already read elsewhere does not wait.
-Those two exceptions are by argument: four slots per server are several times a small cluster's knee. They were added after overloads with 1.9 runs per commit, which was a wrong guess. A transaction that a window
-refuses has run its function once, and the benchmark counts that run. Of those that waited and were admitted, 7% ran again.
+A window has at least 4 slots, because a client's share of one of 120 servers is about one transaction, and arrivals are random.
+
+While most servers are saturated, there is no window. Keeping them then took four more rules, and gained nothing on five servers: `bench overload` had 83 and 71% goodput with them, and 96 and 72% without.
+The first two rules followed a wrong guess. Overloads showed 1.9 runs per commit, but the benchmark counts the one run of each transaction that a window refuses. Of those that were admitted, 7% ran again.
 
 The first version gave the session server a window too, and omitted it from the median. A model-run test showed the mistake: a client batches requests without locality through that server, so a pool of 12,000 workers
-queued in its window, many after their reads. It had 42,000 to 98,000 refusals and half of the commits. Now six runs had no refusal, and 84,000 to 148,000 commits, against 94,000 to 125,000 in five runs of the client without windows.
-The machine was too busy to show or exclude a loss of a tenth.
+queued in its window, many after their reads. It had 42,000 to 98,000 refusals and half of the commits. Now three runs had no refusal, and 187,000 to 204,000 commits, against 173,000 and 199,000 for the client without windows.
 
 **Stalls** (`scheduler/limiter.go`). The delay is the iteration in progress at a random time, but now at most four times the mean iteration. On five servers at their capacity, the ratio was mostly 1 to 5.
 A server that stalls and catches up has many short iterations in between. The thread's CPU time was not used: servers that share cores wait for them because of their load, and must report that.
@@ -65,6 +65,7 @@ Five servers in a closed loop of 256, in alternating runs on a busy machine, com
 
 - A window covers the server that gets the request. It does not cover a slow participant or follower, or a read that the client splits among leaders.
 - The session server has no window. If it is saturated, it limits the whole client while it gets over half of the requests, and otherwise only its own queue protects it.
+- While most servers are saturated, transactions for the slowest one can hold most of a client's slots.
 - A commit that has waited in a window often has stale reads, and runs again.
 - A client of an earlier release still obeys the lowest grant.
 
