@@ -96,6 +96,9 @@ These were not kept, and were measured in the first scenario against 112 and 102
 | Every grant does (12 seeds). | 278 | 117 |
 | A client with a round trip below a 16th of its time is postponed by at most half of it. In the second scenario, the refusals rose from 7 to 19. | 83 | 101 |
 
+With all changes and other arrivals, the scenario with two servers down had a p50 of 352 ms, a p99 of 1,606 and 101 refusals, so the fall to 6 did not repeat. That run was not traced.
+Without a fault or starved clients, the p50 is 214 ms and the p99 1,029, with 6.6 refusals in 4,400, nearly all of the two slowest clients. Before, it was 212 and 953, with 0.2 (four seeds).
+
 Two clients with turns of 200 ms need 45% of the object's time to meet a deadline of 3 s. So either they miss, or the others do.
 
 ## What failed
