@@ -39,6 +39,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [What the changes since 65449ab cost](cost-of-cluster-version-4.md)
 - [Independent tests of the fixes since 65449ab](independent-tests-of-cluster-version-4.md)
 - [The peak when a tenth of the machines are slow](peak-with-slow-machines.md)
+- [Independent tests of the speed changes](independent-tests-of-the-speed-changes.md)
 
 ## Commit path
 
@@ -94,6 +95,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [A traversal with 500,000 labels occupied its server](traversal-with-many-labels.md)
 - [One validation could hold gigabytes of contents](validation-pins-contents.md)
 - [Wide views beside busy writers](views.md)
+- [A read with a stale hint fails with the hinted shard (open)](read-with-a-stale-hint-fails.md)
 
 ## Hot objects and locks
 
@@ -138,6 +140,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [A pending batch locks shards that share no transaction with the lost one (open)](pending-batch-locks-other-shards.md)
 - [A user with a range right starves on a busy object (open)](range-rights-starve-on-busy-objects.md)
 - [An update of a hot object starves without a fault (open)](updates-of-hot-objects-starve.md)
+- [Updates of several hot objects are refused far below the limit (open)](several-hot-objects.md)
 
 ## Overload and admission
 
