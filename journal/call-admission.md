@@ -33,6 +33,27 @@ The limit falls only if fewer calls would be faster. Otherwise each finished cal
 | The means of the duration and the cost over four iterations, with 4 ms | 87 to 98 ms on three seeds |
 | **The same with 3 ms** | Chosen: 75 to 86 ms, at the same goodput |
 
+## Calls with large writes
+
+A model-run test sent five servers with `--memory 256MiB` a burst of 1,500 calls that each read twice and write 60 KB. A quarter failed, mostly with "the log or storage of shard N is behind", and the heap exceeded its limit.
+The limit counted calls and not bytes, and a commit of 60 KB does not wait for the [memory of large commits](large-commit-memory.md). Before, the runs' wait for the few instances had hidden that: without the reads, the earlier version also took 8 to 10 s and 303 MiB.
+
+Now a call starts only if the running calls, times the mean written bytes of the recent ones, fit in a third of the server's share of the memory for commits and of the log's buffer. That is 600 KB with 256 MiB, and at most 4.3 MiB.
+The mean is an estimate, because a call's writes are unknown until it has run. So the first 64 calls of a burst start whatever they write. Eight calls may always run.
+
+On four cores of a machine whose other load varied:
+
+| | failed calls of each burst | seconds | peak MiB |
+|---|--:|--:|--:|
+| The clients' admission | 0 in eight bursts | 2.8 to 6.1 | 221 |
+| The limit without bytes | 611; 1,098; 375; 374 | 4.5 to 10.1 | 317 |
+| The whole share, and at least 32 calls | 0 to 330 in ten bursts | 5.6 to 9.4 | 233 |
+| The same, and runs keep their instance at reads | 0; 0 | 3.5; 4.2 | 168 |
+| **A third of the share, and at least 8 calls** | 0 in six bursts | 2.6 to 4.2 | 173 |
+
+A lower limit after each refused commit was not built, because the memory is full by the first refusal.
+**Cost.** With 2 GiB the burst took 0.5 and 0.8 s, against 1.1 s twice without the bound and 0.5 and 0.4 s with the clients' admission. All functions of a server share the bound, so one with large writes lowers the others' slots.
+
 ## Runs that wait for a read
 
 Once the instances in use are half of a function's share, a run ends at a read that needs a request, and starts again with the result. That applies to the first four reads of up to eight keys. Doing so always would
@@ -72,5 +93,5 @@ A call on a hot object waits for such a batch and then for its own, so its media
 
 ## Tests
 
-- The simulator's `TestServerWithLongIterationsRefusesNoCallThatItCanFinish`, `TestStallRefusesNoCall` and `TestTenThousandCallsPerSecondCommitOrAreRefusedEarly`
+- The simulator's `TestServerWithLongIterationsRefusesNoCallThatItCanFinish`, `TestStallRefusesNoCall`, `TestBurstOfCallsWithLargeWritesFitsInCommitMemory` and `TestTenThousandCallsPerSecondCommitOrAreRefusedEarly`
 - The sandbox's `TestCallsThatWaitForReadsLeaveInstancesToOthers`

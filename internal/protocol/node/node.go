@@ -68,6 +68,7 @@ func New(config Config, env Environment) (*Node, error) {
 	state := nodestate.NewState(config.Server, config.Incarnation, config.Layout)
 	n := &Node{store: config.Store, limits: limits, process: state, replicas: make([]*replicaData, shardCount)}
 	state.Scheduler.LargeCost, state.Scheduler.CommitBytes = limits.LargeRequestCost, limits.CommitBytes
+	state.Scheduler.UnsyncedLogBytes = limits.UnsyncedLogBytes
 	watermarks := make([]uint64, shardCount)
 	n.links = link.NewTable(state, (*linkObserver)(n))
 	n.links.LocalLeaders = (*localLeaders)(n)

@@ -13,6 +13,8 @@ const (
 	maxCallCostPerIteration = 3 * time.Millisecond
 	// The means cover about callSmoothingCount iterations. A stall is one long iteration among short ones, so it counts little.
 	callSmoothingCount = 4
+	// Calls get 1/callMemoryDivisor of a server's share of the memory for commits, because functions lower the heap's limit.
+	callMemoryDivisor = 3
 )
 
 // CallLoad is what the admission of a server's function calls knows about that server.
@@ -20,6 +22,8 @@ type CallLoad struct {
 	// Congestion exceeds 1 while the requests of the calls make the event loop slow.
 	Congestion  float64
 	SyncLatency time.Duration
+	// MaxWrittenBytes bounds the writes of the calls in progress, which their replicas hold in memory.
+	MaxWrittenBytes int
 }
 
 // callMeter measures the CallLoad in each iteration, so that an overload is known before its first commits end.
@@ -39,7 +43,10 @@ func (s *Scheduler) RecordCallRequest(cost time.Duration) {
 
 // GetCallLoad may be called from any goroutine.
 func (s *Scheduler) GetCallLoad() CallLoad {
-	return CallLoad{math.Float64frombits(s.calls.congestionBits.Load()), time.Duration(s.calls.syncLatency.Load())}
+	return CallLoad{
+		Congestion: math.Float64frombits(s.calls.congestionBits.Load()), SyncLatency: time.Duration(s.calls.syncLatency.Load()),
+		MaxWrittenBytes: min(s.CommitBytes, s.UnsyncedLogBytes) / coordinatorsPerReplica / callMemoryDivisor,
+	}
 }
 
 // recordIteration takes the time since the previous flush.

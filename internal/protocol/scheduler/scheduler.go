@@ -45,6 +45,8 @@ type Scheduler struct {
 	LargeCost time.Duration
 	// CommitBytes bounds the large commits in progress of which one server is a replica (commit_memory.go).
 	CommitBytes int
+	// UnsyncedLogBytes is the size of the log's buffer. A leader refuses writes while that is full.
+	UnsyncedLogBytes int
 
 	now         time.Duration
 	clusterTime uint64

@@ -70,7 +70,27 @@ func (a *admission) admitCall(c *call, now time.Duration) {
 }
 
 func (a *admission) hasFreeSlotLocked(now time.Duration) bool {
-	return a.slots.countHeld(now) < int(a.limit.count)
+	heldCount := a.slots.countHeld(now)
+	return heldCount < int(a.limit.count) && a.limit.hasCommitMemory(heldCount+1)
+}
+
+// recordCommit takes a commit that is about to be sent. A batch writes an object once, however many of its calls have changed it.
+func (a *admission) recordCommit(commit *wire.Commit) {
+	callCount, writtenBytes := 0, 0
+	for _, part := range commit.Parts {
+		callCount += len(part.Calls)
+		for _, write := range part.Writes {
+			writtenBytes += len(write.Key) + len(write.Content)
+		}
+	}
+	a.recordWrites(callCount, writtenBytes)
+}
+
+// recordWrites takes the sum of the writtenBytes of callCount calls.
+func (a *admission) recordWrites(callCount, writtenBytes int) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.limit.recordWrites(callCount, writtenBytes, a.worker.replicas.GetCallLoad())
 }
 
 func (a *admission) startCallLocked(c *call, now time.Duration) {

@@ -67,7 +67,11 @@ func (c *call) buildOptions(sequence txn.Sequence) txn.Options {
 // finishCall answers c, whose transaction has ended with err. Unless the response has CODE_IN_DOUBT, it tells whether
 // the call has committed.
 func (w *Worker) finishCall(c *call, err error) {
-	c.slot.finish(err == nil || convertFunctionError(err) != nil)
+	isComplete := err == nil || convertFunctionError(err) != nil
+	if isComplete && !c.isInAttempt.Load() {
+		w.admission.recordWrites(1, 0)
+	}
+	c.slot.finish(isComplete)
 	if c.reply(c.buildResponse(err)); c.function != nil {
 		c.function.Release()
 	}

@@ -31,6 +31,7 @@ func (q *queue) StartAttempt(b *sequencer.Batch) {
 	a := &attempt{queue: q, batch: b}
 	if commit := &a.commit; b.HasWrites() {
 		q.buildCommit(commit, b, parts, groupChanges)
+		q.worker.admission.recordCommit(commit)
 		commit.CatalogVersion = indexing.Prefixes.GetCatalogVersion()
 		a.request.Operation, a.operation.Commit, parts = &a.operation, commit, commit.Parts
 		a.acknowledgement = wire.Acknowledge{AttemptTime: commit.AttemptTime, AttemptNonce: commit.AttemptNonce, Shard: q.shard}

@@ -12,7 +12,10 @@ import (
 var errClientResolves = errors.New("the client resolves the call")
 
 // recordingRuntime lists each call that a commit carries, with its result, in the part for its retaining shard (C1).
-type recordingRuntime struct{ txn.Runtime }
+type recordingRuntime struct {
+	txn.Runtime
+	admission *admission
+}
 
 // Call implements txn.Runtime.
 func (r recordingRuntime) Call(
@@ -23,6 +26,7 @@ func (r recordingRuntime) Call(
 	}
 	if commit := request.GetCommit(); commit != nil {
 		addCallRecords(commit, options.Members)
+		r.admission.recordCommit(commit)
 	}
 	response, sent, err = r.Runtime.Call(ctx, request, options)
 	for _, member := range options.Members {

@@ -71,8 +71,9 @@ type Worker struct {
 func New(config Config) *Worker {
 	w := &Worker{
 		runtime: config.Runtime, replicas: config.Replicas, acquire: config.AcquireFunction, startTask: config.StartTask,
-		submit: config.Submit, engine: txn.NewEngine(recordingRuntime{config.Runtime}), queues: make([]queue, config.ShardCount),
+		submit: config.Submit, queues: make([]queue, config.ShardCount),
 	}
+	w.engine = txn.NewEngine(recordingRuntime{config.Runtime, &w.admission})
 	w.admission.worker, w.admission.limit = w, newConcurrencyLimit()
 	for shard := range w.queues {
 		w.queues[shard].worker, w.queues[shard].shard = w, uint32(shard)

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/base/workcost"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
 	"github.com/dalmoor-freight/qgraph/internal/testing/mixedload"
 )
 
@@ -86,5 +88,40 @@ func TestStallRefusesNoCall(t *testing.T) {
 				t.Error(err)
 			}
 		})
+	}
+}
+
+// The writes of the burst are several times the size of a server's log buffer.
+func TestBurstOfCallsWithLargeWritesFitsInCommitMemory(t *testing.T) {
+	t.Parallel()
+	const (
+		memoryBytes, valueBytes, callCount = 256 << 20, 60_000, 400
+		maxRunningBytes                    = 2 * workcost.InitialLimit * valueBytes
+	)
+	c := startPlacedCluster(t, 5, 5, 20*time.Millisecond, func(c *config) {
+		limits := node.DefaultLimits(memoryBytes)
+		c.limits.CommitBytes, c.limits.UnsyncedLogBytes = limits.CommitBytes, limits.UnsyncedLogBytes
+	})
+	c.addLoadClients(10)
+	c.sentCalls = map[uint64]*sentCall{}
+	value, runningKeys, peakBytes, commitCount := make([]byte, valueBytes), map[string]bool{}, 0, 0
+	for range callCount {
+		key := c.drawNewKeys(0)()[0]
+		c.startTask(func(running *task) {
+			_, err := (&caller{drawElement(c.random, c.loadClients...), running, hotTimeout}).Call(txn.Options{}, key,
+				func(tx *txn.Tx, _ mixedload.Client, _ wire.AttemptID) ([]byte, error) {
+					runningKeys[key] = true
+					peakBytes = max(peakBytes, len(runningKeys)*valueBytes)
+					return nil, tx.Put(key, value)
+				})
+			if delete(runningKeys, key); err == nil {
+				commitCount++
+			}
+		})
+	}
+	c.advance(hotTimeout)
+	if commitCount != callCount || peakBytes > maxRunningBytes {
+		t.Errorf("%d of %d calls committed, with up to %d bytes in progress; expected all, and at most %d bytes",
+			commitCount, callCount, peakBytes, maxRunningBytes)
 	}
 }
