@@ -648,5 +648,6 @@ Each file records one decision or one bug: the problem, the options with their n
 - [The simulator](simulator.md)
 - [End-to-end tests killed a function deployment on saturated cores](test-deployment-timed-out-on-saturated-cores.md)
 - [Independent test of the parallel backup and the partitioned feed](test-of-backup-and-feed.md)
+- [A slow transaction allocated more than a fast one](timers-allocate-during-slow-transactions.md)
 - [A violated invariant that was the benchmark's own](transfer-to-the-same-truck.md)
 - [Assertions on wall-clock latency](wall-clock-assertions.md)

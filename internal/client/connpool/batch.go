@@ -46,22 +46,23 @@ type batchState struct {
 	// sendMutex keeps batches in order. It is locked before mutex is unlocked.
 	sendMutex sync.Mutex
 
-	mutex             sync.Mutex
-	lastID            uint64
-	pending           map[uint64]*call // nil once closed
-	pendingBytes      int
-	batch             *transport.Frame // a wire.RequestBatch that is not yet sent, or nil
-	batchRequestCount int
-	acknowledgements  []acknowledgement // for the next batch
-	isDue             bool              // unlockAndSend sends batch; false while mutex is free
-	isFlushing        bool              // see scheduleFlushLocked
-	isDelaying        bool              // delayTimer will send batch
-	delayTimer        Timer
-	finishYield       func()        // flushAfterYield, bound once
-	acknowledgedAt    time.Duration // of acknowledgements[0]
-	isAcknowledging   bool          // a timer will send acknowledgements within maxAcknowledgementDelay
-	isRetired         bool          // closes when no call is pending
-	silentTicks       int           // since the last batch arrived, while calls were pending or isRetired was set
+	mutex                sync.Mutex
+	lastID               uint64
+	pending              map[uint64]*call // nil once closed
+	pendingBytes         int
+	batch                *transport.Frame // a wire.RequestBatch that is not yet sent, or nil
+	batchRequestCount    int
+	acknowledgements     []acknowledgement // for the next batch
+	isDue                bool              // unlockAndSend sends batch; false while mutex is free
+	isFlushing           bool              // see scheduleFlushLocked
+	isDelaying           bool              // delayTimer will send batch
+	delayTimer           Timer
+	finishYield          func()        // flushAfterYield, bound once
+	acknowledgedAt       time.Duration // of acknowledgements[0]
+	isAcknowledging      bool          // a timer will send acknowledgements within maxAcknowledgementDelay
+	acknowledgementTimer Timer         // nil until the first acknowledgement
+	isRetired            bool          // closes when no call is pending
+	silentTicks          int           // since the last batch arrived, while calls were pending or isRetired was set
 }
 
 // enqueue adds request, whose ID must be 0, to the batch. The IDs rise in the order of sending, or else the server
@@ -137,7 +138,15 @@ func (c *Connection) postAcknowledgement(posted *wire.Acknowledge) {
 	c.acknowledgements = append(c.acknowledgements, acknowledgement{wire.AttemptID{Time: posted.AttemptTime, Nonce: posted.AttemptNonce}, posted.Shard})
 	if !c.isAcknowledging {
 		c.isAcknowledging = true
-		c.pool.environment.StartTimer(maxAcknowledgementDelay, c.sendOverdueAcknowledgements)
+		c.startAcknowledgementTimerLocked(maxAcknowledgementDelay)
+	}
+}
+
+func (c *Connection) startAcknowledgementTimerLocked(delay time.Duration) {
+	if c.acknowledgementTimer == nil {
+		c.acknowledgementTimer = c.pool.environment.StartTimer(delay, c.sendOverdueAcknowledgements)
+	} else {
+		c.acknowledgementTimer.Reset(delay)
 	}
 }
 
@@ -156,7 +165,7 @@ func (c *Connection) sendOverdueAcknowledgements() {
 	c.isAcknowledging = len(c.acknowledgements) > 0 && remaining > 0
 	c.isDue = !c.isAcknowledging
 	if c.isAcknowledging {
-		c.pool.environment.StartTimer(remaining, c.sendOverdueAcknowledgements)
+		c.startAcknowledgementTimerLocked(remaining)
 	}
 }
 

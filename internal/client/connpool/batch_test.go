@@ -1,6 +1,7 @@
 package connpool
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -63,4 +64,32 @@ func TestAcknowledgementWaitsForTheNextRequest(t *testing.T) {
 			}
 		})
 	}
+}
+
+// timerCountingEnvironment counts the timers for acknowledgements.
+type timerCountingEnvironment struct {
+	stubEnvironment
+	timerCount atomic.Int64
+}
+
+func (e *timerCountingEnvironment) StartTimer(delay time.Duration, run func()) Timer {
+	if delay == maxAcknowledgementDelay {
+		e.timerCount.Add(1)
+	}
+	return e.stubEnvironment.StartTimer(delay, run)
+}
+
+func TestAcknowledgementsReuseOneTimer(t *testing.T) {
+	environment := new(timerCountingEnvironment)
+	runWithConnectionIn(t, environment, func(t *testing.T, c *Connection) {
+		for range 3 {
+			c.postAcknowledgement(new(wire.Acknowledge))
+			if count := len(receiveBatch(t, c).Acknowledgements); count != 1 {
+				t.Fatalf("the batch has %d acknowledgements, expected 1", count)
+			}
+		}
+		if timerCount := environment.timerCount.Load(); timerCount != 1 {
+			t.Errorf("the connection started %d timers, expected 1", timerCount)
+		}
+	})
 }

@@ -28,6 +28,8 @@ type detectorState struct {
 	monitor   accrual.Monitor
 	tickTimer Timer
 	tickDelay atomic.Int64 // the interval of the scheduled tick, or 0 without one; written under Pool.mutex
+	// tickConnections is a reused copy of Pool.connections, from which a tick may delete.
+	tickConnections []*Connection
 }
 
 func (p *Pool) hasTickWithin(interval time.Duration) bool {
@@ -66,11 +68,13 @@ func selectTickInterval(isForWatch bool) time.Duration {
 
 func (p *Pool) handleTickLocked() {
 	p.monitor.Tick(p.environment.GetMonotonicTime(), 0)
-	for _, c := range slices.Clone(p.connections) {
+	p.tickConnections = append(p.tickConnections[:0], p.connections...)
+	for _, c := range p.tickConnections {
 		if c.state == stateOpen {
 			p.tickConnectionLocked(c)
 		}
 	}
+	clear(p.tickConnections)
 	p.tickDelay.Store(0) // before the check, so that a concurrent call is seen there or restarts the ticks itself
 	for _, c := range p.connections {
 		if c.needsTicks() {

@@ -50,9 +50,13 @@ func (stubStream) FlushAndClose()                {}
 
 // runWithConnection calls test in a bubble, with an open direct connection.
 func runWithConnection(t *testing.T, test func(t *testing.T, c *Connection)) {
+	runWithConnectionIn(t, stubEnvironment{}, test)
+}
+
+func runWithConnectionIn(t *testing.T, environment Environment, test func(t *testing.T, c *Connection)) {
 	defer emptyCallPool()
 	bubble.Run(t, func(t *testing.T) {
-		p := New(Config{}, stubEnvironment{})
+		p := New(Config{}, environment)
 		defer p.Close()
 		p.mutex.Lock()
 		c := p.openDirectLocked("server:7400", 1)
