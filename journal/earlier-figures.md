@@ -392,3 +392,36 @@ Each row is one run of 20 s with `--fleet large`, in a development build of this
 
 **The lag stayed under 2 s in only one run.** On separate machines, with 30 servers per cluster and two indexes, that of an earlier build [rose to 21 s in 30 s](standby.md#on-separate-machines).
 A planned switch of small clusters pauses writes for 1.1 to 1.4 s (`TestDrill` in `test/standby`).
+
+## 7f7a50ca
+
+Against PostgreSQL 18, with five servers on 16 cores. The large fleet, loaded once per system, in rounds of 30 s. No request failed. qgraph's CPU includes the spinning of its helper threads.
+
+| | in flight | txn/s | p50 | p99 | CPU | client CPU |
+|---|--:|--:|--:|--:|--:|--:|
+| **qgraph**, plain code | 96 | 29,561 (29,080-33,066) | 2.9 | 8.7 (6.8-9.0) | 515 | 182 |
+| | 128 | 33,064 (30,594-36,970) | 3.5 | 10.8 (8.1-15.3) | 464 | 175 |
+| PostgreSQL, row locks | 64 | 14,156 (11,751-16,733) | 3.9 | 8.1 (7.0-36.4) | 713 | 246 |
+| **qgraph**, `Call` | 64 | 21,273 (20,922-22,043) | 2.7 | 8.5 (7.8-8.9) | 701 | 101 |
+| PostgreSQL, stored procedure | 64 | 17,707 (15,540-19,004) | 3.2 | 6.5 (6.4-7.1) | 543 | 99 |
+| **qgraph**, one client | 1 | 676 (623-718) | 1.3 | 4.8 (3.3-5.1) | 1,499 | 341 |
+| PostgreSQL, one client | 1 | 576 (557-662) | 1.7 | 2.6 (2.2-3.0) | 2,166 | 374 |
+
+Commit 7f7a50ca, on 120 virtual machines of 3 cores, with 32 drivers of 4 cores. The idle round trip was 2 ms, through user-space tunnels that use the machines' own cores. The hosts took over a third of the CPU time of a tenth of the machines.
+
+The load is the whole peak on the large fleet: 40,000 reassignments a second with Zipf's skew, 6,000 views a second and 30,000 watchers. A miss is refused, or takes over 3 s.
+Cells with a range are the median of three alternating runs of 30 s, each after a warm-up of 12 to 15 s. The floor sends only a commit's messages and syncs, on the same machines.
+
+| | p50 | p99 | misses | hot p50 | hot misses |
+|---|--:|--:|--:|--:|--:|
+| floor, with and without a round of reads | 14; 7.9 | 123; 49 | none | | |
+| plain code | 24 (23-28) | 1,188 (987-1,950) | 0.34% (0.32-0.59) | 188 | 6.8% |
+| `Call` from 30,000 dispatchers | 25 (19-25) | 758 (717-1,188) | 0.49% (0.44-0.63) | 71 | 2.8% |
+| plain code, the first 30 s of load after the import | 23 | 1,540 | 0.39% | 245 | 6.1% |
+| plain code, ten minutes with 28 faults | 26 | 1,827 | 0.62% | 270 | 7.6% |
+
+**The peak is not served without misses.** Most of plain code's are on hot depots, and most of `Call`'s are refusals by congested servers. A change reached its watchers after 400 to 750 ms at the p99, or 1.1 s with faults.
+On quieter hosts, with a floor of 6.7 and 39 ms, one run of a slightly earlier build had a p99 of 831 ms for plain code, and of 166 ms with no miss for `Call`.
+
+The faults paused, killed or cut off two servers at a time, slowed one, or dropped 1% of all packets. The fleet's invariants held, and so did a recorded history of 65,472 further commits, whose longest stall was 2.8 s.
+The [journal](where-the-time-goes.md) shows where the time goes.

@@ -37,3 +37,20 @@ Two model-run tests used separate processes on one busy machine. Each value list
 - **A client that only watches leaves a paused server later.** Its longest gap between frames rose from 1.2 to 1.4 s, and with two paused servers to 2.4 s.
 - **12,000 waits for one key** all ended within 1 s of the write, in 16 rounds, of which 9 had a crash. In one of those, 452 ended with `ErrOverloaded`; on add44365 none did. With 24,000 waits, up to 5,000 exceed the server's limit of requests in both versions.
 - **A read with a stale hint can fail,** in add44365 too. That [bug is open](read-with-a-stale-hint-fails.md).
+
+## Admission and calls
+
+A model-run test checked about 580,000 outcomes against stored markers and counters, under kills, pauses, a throttled server and cancellations. None was lost or wrong. It found four regressions, which are fixed:
+short timeouts evicted waiters with long ones, and later [got their pool refused](slow-first-refusals.md); a [window of the session server](slow-server-limits-all-transactions.md) halved a pool's commits; and calls with large writes
+[overran a small server](call-admission.md). The tester confirmed the first and third fix; only their authors ran the others. The TypeScript queue, parked bytes and nested transactions were not tested.
+
+## Leadership and locks
+
+Another found no violation under about 60 faults, with several or all servers stalled, a drain, preferred zones and an upgrade from 65449ab. It found that [leaders stayed uneven](load-stays-on-few-servers.md), which is fixed, and three
+regressions of the [shared lock queue](several-hot-objects.md), which was removed. Its scripts were not run after that removal. A starved server keeps its sessions while all others are on probation.
+
+No independent test has tried the bound on the calls' written bytes, or the [client's reused timers](timers-allocate-during-slow-transactions.md).
+
+## Seeds
+
+6,250 new seeds of the simulator's mixed workload passed, on three commits up to 791d9e8c.

@@ -82,7 +82,7 @@ The hot p99 was lower with them in both pairs.
 
 ## With location hints and the primary quorum
 
-The whole peak on 120 machines, 30 s per run. [performance.md](../docs/performance.md#separate-machines) has the later runs of this series.
+The whole peak on 120 machines, 30 s per run. [Earlier figures](earlier-figures.md#7f7a50ca) has the later runs of this series.
 
 | commit | hot depots | p50 ms | p99 ms | misses |
 |---|---|--:|--:|---|

@@ -56,7 +56,7 @@ Now traversals are ignored, and the keys of one request share its credit. On ten
 ## After the changes: 7f7a50ca
 
 It also has [shorter turns](turns-on-hot-objects.md), [steadier leaders](stable-leadership.md) and a [cheaper unsubscription](warm-up-refusals.md). **These hosts were slower than the first run's:** the limit's p99 was 123 ms instead of 71.
-Each row is the run with the median p99 of three, or the only one. [Performance](../docs/performance.md#separate-machines) has the ranges.
+Each row is the run with the median p99 of three, or the only one. [Earlier figures](earlier-figures.md#7f7a50ca) has the ranges.
 
 | | p50 | p99 | missed | requests | client | admission | reads | hot object's queue | commit |
 |---|--:|--:|--:|---|--:|--:|--:|--:|--:|
