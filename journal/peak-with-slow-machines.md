@@ -4,7 +4,7 @@
 Which waits and refusals cause that, and which remain after the changes to watches, admission, leadership and hot objects? One machine cannot answer: it saturates at a fifth of the peak with 20 servers,
 and a slow server's share of the quorums, sessions and clients' requests depends on the cluster's size.
 
-**The answer.** The collapse is gone, but the targets are missed: the p99 is 2.0 to 3.0 times the limit's without a fault, and plain code still misses on hot depots.
+**The answer.** The collapse is gone, but the targets are missed: without a fault, the p99 of calls and of plain code on cold depots is 2.0 to 3.0 times the limit's, and plain code still misses on hot depots.
 
 ## Method
 
@@ -91,7 +91,7 @@ Three earlier clusters, with 2.3 million objects and one run per row, guided the
 
 ## What stands in the way
 
-- **Starved drivers.** Each has 3% of the requests, so one can set the p99. The median driver's p99 of cold calls is 1.7 to 2.0 times the limit's, and that of all drivers 2.5 to 2.9. The limit's program needs less CPU in a driver.
+- **Starved drivers.** Each has 3% of the requests, so one can set the p99. The median driver's p99 of cold calls is 1.7 to 2.0 times the limit's, and that of all drivers 2.5 to 3.0. The limit's program needs less CPU in a driver.
 - **More rounds than the limit has.** A tenth of the transactions have several shards. A commit takes 14 to 16 frames against the limit's 8 to 10, and tunnels take 36 to 41% of each machine. Three or four relays of watches send ten times the median's messages.
 - **Turns on hot depots.** The client's round trip was 64 s of the 81 s that the third plain run's 13,943 turns recorded, and only 8,761 of them committed. Three drivers had 33 to 88% of each run's hot misses.
   [A turn cannot be shorter than its client's round trip](turns-on-hot-objects.md#what-stands-in-the-way). The next idea is to find why 37% of the turns commit nothing.
