@@ -42,14 +42,22 @@ Two model-run tests used separate processes on one busy machine. Each value list
 
 A model-run test checked about 580,000 outcomes against stored markers and counters, under kills, pauses, a throttled server and cancellations. None was lost or wrong. It found four regressions, which are fixed:
 short timeouts evicted waiters with long ones, and later [got their pool refused](slow-first-refusals.md); a [window of the session server](slow-server-limits-all-transactions.md) halved a pool's commits; and calls with large writes
-[overran a small server](call-admission.md). The tester confirmed the first and third fix; only their authors ran the others. The TypeScript queue, parked bytes and nested transactions were not tested.
+[overran a small server](call-admission.md). Its scripts pass on the final code. The TypeScript queue, parked bytes and nested transactions were not tested.
 
 ## Leadership and locks
 
 Another found no violation under about 60 faults, with several or all servers stalled, a drain, preferred zones and an upgrade from 65449ab. It found that [leaders stayed uneven](load-stays-on-few-servers.md), which is fixed, and three
-regressions of the [shared lock queue](several-hot-objects.md), which was removed. Its scripts were not run after that removal. A starved server keeps its sessions while all others are on probation.
+regressions of the [shared lock queue](several-hot-objects.md), which was removed. Its scripts passed 4 of 4 runs after that removal, which may not have produced a pending batch. A starved server keeps its sessions while all others are on probation.
 
-No independent test has tried the bound on the calls' written bytes, or the [client's reused timers](timers-allocate-during-slow-transactions.md).
+## The last changes
+
+Two model-run tests of five minutes each found no regression.
+
+- The [client's reused timers](timers-allocate-during-slow-transactions.md) held in two runs with pauses and kills, and 7,558 checked operations.
+- The bound on the calls' written bytes recovered in 8 of 8 runs. **An overload of calls that write 60 KB also gets another function's small calls refused,** as in add44365: at 256 MiB, 45 to 50% at 550 a second (before: 63%), and all during a burst (88%).
+  At 2 GiB, 100 workers get 3 to 6% refused (4%). All functions share the bound; a share for each is the next idea.
+- The fixes for thenables, a certificate's file, lost changes of metadata and Cherokee conditions held. Lost responses, promotions and expiry were not run. In two of four upgrades, a suspended index still answered
+  for about 0.1 s after `index list` had shown its replacement.
 
 ## Seeds
 
