@@ -12,7 +12,7 @@ func (s Shard) HasCompleteChangeLogWithout(excluded ...uint32) bool {
 	lacksChanges := func(voter *wire.Voter) bool { return s.FindReplica(voter.Server).GetLacksChanges() }
 	return !slices.ContainsFunc(s.ListVoters(), lacksChanges) || slices.ContainsFunc(s.ListVoters(), func(voter *wire.Voter) bool {
 		state := s.GetVoterState(voter)
-		return state != Down && state != CatchingUp && s.IsHolder(voter.Server) && !slices.Contains(excluded, voter.Server) &&
-			!lacksChanges(voter)
+		return state != Down && state != CatchingUp && state != Stalled && s.IsHolder(voter.Server) &&
+			!slices.Contains(excluded, voter.Server) && !lacksChanges(voter)
 	})
 }

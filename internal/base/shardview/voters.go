@@ -15,6 +15,7 @@ const (
 	Relayed                // accepts entries, but reaches some voters only through servers that may fail
 	Damaged                // accepts entries, but has no complete copy of the shard
 	CatchingUp             // has restarted, or needs a checkpoint
+	Stalled                // answers, but its disk delays every acknowledgement for seconds
 	Partitioned            // answers, but exchanges no messages with the leader
 	Down                   // does not answer
 )
@@ -27,6 +28,8 @@ func (s Shard) GetVoterState(voter *wire.Voter) VoterState {
 		return Down
 	case slices.Contains(leader.SuspectedServers, voter.Server) || slices.Contains(status.SuspectedServers, s.Leader):
 		return Partitioned
+	case status.GetDiskStallTime() != 0:
+		return Stalled
 	case status.Incarnation != voter.Incarnation || s.FindReplica(voter.Server) == nil ||
 		slices.Contains(s.Latest.LaggingVoters, voter.Server):
 		return CatchingUp

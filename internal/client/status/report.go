@@ -19,6 +19,7 @@ const (
 	ServerReady       ServerState = "ready"       // votes in all its shards, and each has a leader
 	ServerWaiting     ServerState = "waiting"     // is healthy, but some of its shards have no leader
 	ServerRecovering  ServerState = "recovering"  // answers, but does not vote in all its shards
+	ServerStalled     ServerState = "stalled"     // answers, but its disk delays every acknowledgement for seconds
 	ServerPartitioned ServerState = "partitioned" // answers, but the leaders of its shards cannot reach it
 	ServerUnreachable ServerState = "unreachable" // does not answer
 	ServerForgotten   ServerState = "forgotten"   // declared lost for good
@@ -209,6 +210,8 @@ func describeServer(layout *wire.Layout, info *wire.ServerInfo, answer Answer, i
 		server.State = ServerUnreachable
 	case isPartitioned:
 		server.State = ServerPartitioned
+	case status.GetDiskStallTime() != 0:
+		server.State = ServerStalled
 	case status.Ready:
 		server.State = ServerReady
 	default:

@@ -20,6 +20,8 @@ const (
 	ShardUnavailable ShardState = "unavailable" // has no leader
 )
 
+const stalledDiskRemedy = "Repair or replace the disk of %s."
+
 // Shards counts the shards in each state.
 type Shards struct {
 	Total       int       `json:"total"`
@@ -167,6 +169,7 @@ func (r *Report) describeRemedy(missing []missingVoter, hasLostData bool) string
 	addSentence(hasState(shardview.Down), "Start or reconnect %s.")
 	addSentence(hasState(shardview.Partitioned),
 		"Check the network between the replicas: %s cannot be reached from all of them.")
+	addSentence(hasState(shardview.Stalled), stalledDiskRemedy)
 	addSentence(hasState(shardview.Relayed), "Check the network: some replicas reach %s only through other servers.")
 	if isDamaged := hasState(shardview.Damaged); r.isEveryCopyDamaged(missing) {
 		addSentence(isDamaged, "Every copy is damaged (%s), so some objects are unreadable. Restore a backup.")

@@ -84,6 +84,7 @@ func (r *Report) describeState() string {
 	}
 	addClause(ServerUnreachable, "down")
 	addClause(ServerPartitioned, "cut off")
+	addClause(ServerStalled, "stalled on disk I/O")
 	addClause(ServerRecovering, "catching up")
 	if len(clauses) == 0 {
 		clauses = append(clauses, fmt.Sprintf("%d of %d servers %s up", memberCount, memberCount, english.PluralWord(memberCount, "is", "are")))
@@ -135,12 +136,14 @@ func (r *Report) describeTolerance() string {
 }
 
 func (r *Report) describeAction() string {
-	down, partitioned := r.listServerNames(ServerUnreachable), r.listServerNames(ServerPartitioned)
+	down, partitioned, stalled := r.listServerNames(ServerUnreachable), r.listServerNames(ServerPartitioned), r.listServerNames(ServerStalled)
 	switch {
 	case len(down) > 0:
 		return fmt.Sprintf("Start or reconnect %s.", formatNames(down))
 	case len(partitioned) > 0:
 		return fmt.Sprintf("Repair the network to %s.", formatNames(partitioned))
+	case len(stalled) > 0:
+		return fmt.Sprintf(stalledDiskRemedy, formatNames(stalled))
 	case r.Restoring:
 		return "If the restore command was interrupted, run it again."
 	case len(r.Shards.Problems) > 0:

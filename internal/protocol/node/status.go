@@ -28,6 +28,7 @@ type fitness struct {
 	health              health.Tracker
 	readDelay           time.Duration
 	storageFullSince    time.Duration // 0 while the storage takes writes
+	logProgress         logProgress
 }
 
 // SetReadDelay reports how long the oldest running read of the Store's disk has taken.
@@ -97,6 +98,7 @@ func (n *Node) hasLaggingVoter() bool {
 }
 
 func (n *Node) checkHealth() {
+	n.recordLogProgress()
 	n.links.SetStorageDelay(health.ComputeStorageDelay(n.readDelay, n.measureFullDuration()))
 	n.process.RecentSyncLatency = max(n.paxos.EstimateSyncLatency(), n.paxos.GetSyncDelay())
 	score, peerScores := n.links.GetHealthScores(n.paxos.GetSyncDelay())
@@ -152,6 +154,9 @@ func (n *Node) CaptureStatus() *wire.NodeStatus {
 	status.Gauges[LaggingVoterGauge] = 0
 	if n.hasLaggingVoter() {
 		status.Ready, status.Gauges[LaggingVoterGauge] = false, 1
+	}
+	if status.Gauges[wire.DiskStallGauge] = n.computeDiskStallTime(); status.GetDiskStallTime() != 0 {
+		status.Ready = false
 	}
 	for number, data := range n.replicas {
 		replica := n.getReplicaStatus(data)

@@ -14,6 +14,8 @@ type livenessTracker struct {
 	installCounts map[uint32]uint64 // as of each server's last report
 	// isStalled has the servers that answer and catch up, but have installed no replica since their previous report.
 	isStalled map[uint32]bool
+	// diskStallTimes has the nonzero results of wire.NodeStatus.GetDiskStallTime, by server.
+	diskStallTimes map[uint32]uint64
 }
 
 // recordReports ignores the processes that are known to have run for less than minUptime, since they may keep crashing.
@@ -21,11 +23,14 @@ func (t *livenessTracker) recordReports(seen *observation, partitioned map[uint3
 	if t.contactTimes == nil {
 		t.contactTimes, t.installCounts = map[uint32]uint64{}, map[uint32]uint64{}
 	}
-	t.isStalled = map[uint32]bool{}
+	t.isStalled, t.diskStallTimes = map[uint32]bool{}, map[uint32]uint64{}
 	catchingUp := findCatchingUpServers(seen.shards)
 	for id, report := range seen.reports {
 		if partitioned[id] { // its contacts may be on its own side
 			continue
+		}
+		if stallTime := report.Status.GetDiskStallTime(); stallTime != 0 {
+			t.diskStallTimes[id] = stallTime
 		}
 		installCount := report.Status.Counters["checkpoints_installed"]
 		t.isStalled[id], t.installCounts[id] = catchingUp[id] && installCount <= t.installCounts[id], installCount
@@ -41,6 +46,9 @@ func (t *livenessTracker) recordReports(seen *observation, partitioned map[uint3
 // getRunningTime returns the last cluster time at which the server is known to have been of use, or 0. One that catches up
 // must also make progress, unless isWidespread: then so many servers are in trouble that the cause is not in this one.
 func (t *livenessTracker) getRunningTime(id uint32, isWidespread bool) uint64 {
+	if stallTime, isDiskStalled := t.diskStallTimes[id]; isDiskStalled {
+		return stallTime
+	}
 	if t.isStalled[id] && !isWidespread {
 		return 0
 	}

@@ -17,7 +17,7 @@ const maxUnrecordedOutage = 3 * time.Second
 const stabilityDivisor = 10
 
 // outageTracker measures for how long each server has been of no use to its shards: it does not answer, is
-// partitioned from their leaders, or does not catch up. It measures in cluster time, and stores the start of
+// partitioned from their leaders, has a stalled disk, or does not catch up. It measures in cluster time, and stores the start of
 // each outage in the layout, so a change of controller does not restart Config.ReplaceAfter.
 type outageTracker struct {
 	replaceAfter time.Duration
@@ -39,7 +39,7 @@ func findOutage(outages []*wire.Outage, id uint32) *wire.Outage {
 }
 
 // updateOutages returns the downtime of each server that is down or partitioned, and of each one whose
-// catch-up has made no progress for replaceAfter.
+// catch-up or disk has made no progress for replaceAfter.
 func (t *outageTracker) updateOutages(seen *observation, clusterTime uint64) map[uint32]time.Duration {
 	votingCounts, missingCounts := countVotingReplicas(seen.shards)
 	partitioned := shardview.FindPartitionedServers(seen.shards)
@@ -57,7 +57,7 @@ func (t *outageTracker) updateOutages(seen *observation, clusterTime uint64) map
 		id := server.Id
 		outage, isReachable := findOutage(previous, id), seen.reports[id] != nil && !partitioned[id]
 		// A server that has recovered receives replicas, and seems to lack each one until its next report.
-		isWorking := isReachable && (missingCounts[id] == 0 || recoveryTimes[id] != 0)
+		isWorking := isReachable && seen.reports[id].Status.GetDiskStallTime() == 0 && (missingCounts[id] == 0 || recoveryTimes[id] != 0)
 		recoveryTime := cmp.Or(recoveryTimes[id], clusterTime)
 		isStable := isWorking && (outage == nil || t.getTimeSince(recoveryTime) >= t.replaceAfter/stabilityDivisor)
 		if seen.layout.IsForgotten(id) || isStable {

@@ -1,13 +1,12 @@
 package sim
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/shardview"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // can-stop, /restartz and the controller's replacement all use shardview.
@@ -40,9 +39,53 @@ func TestFollowerWhoseDiskHangsDoesNotCountTowardsAQuorum(t *testing.T) {
 	if isStopAllowed(func(s *simulation, v *server) { s.killServer(v, false, duration+5*time.Second) }) {
 		t.Fatal("a killed follower counts towards the quorum")
 	}
-	var violation error
 	if isStopAllowed(func(s *simulation, v *server) { v.diskStalledUntil = s.now + duration + 5*time.Second }) {
-		violation = fmt.Errorf("a follower that has synced nothing for %v counts towards the quorum", duration)
+		t.Errorf("a follower that has synced nothing for %v counts towards the quorum", duration)
 	}
-	knownbug.ExpectFailure(t, violation)
+}
+
+func TestServerIsReplacedOnlyWhileItsDiskMakesNoProgress(t *testing.T) {
+	t.Parallel()
+	const replaceAfter, faultDuration = 15 * time.Second, 50 * time.Second
+	for name, test := range map[string]struct {
+		injectFault func(*simulation, *server)
+		isReplaced  bool
+	}{
+		"hung": {func(s *simulation, v *server) { v.diskStalledUntil = s.now + faultDuration }, true},
+		"slow": {func(_ *simulation, v *server) { v.extraDiskLatency = 6 * time.Second }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newSizedCluster(7, 14)
+			defer c.stopTasks()
+			c.config.faults = []*faultKind{commandsFaultKind}
+			c.startCluster()
+			c.startAdministration()
+			for p := range c.allProcesses {
+				c.stopController(p)
+				c.administration.clockRate, c.administration.maxMoveCount, c.administration.replaceAfter = 1, 0, replaceAfter
+				c.startController(p)
+			}
+			c.startUniformLoad(20, never/2)
+			c.runLong(2 * time.Second)
+			faulty, startedAt := c.servers[4], c.now
+			test.injectFault(c.simulation, faulty)
+			for ; c.now-startedAt < faultDuration; c.runLong(time.Second) {
+				isLost, elapsed := c.layout.FindServer(faulty.id).Lost, c.now-startedAt
+				if isLost && (!test.isReplaced || elapsed < replaceAfter) {
+					t.Fatalf("the server is being replaced after %v", elapsed)
+				}
+				if count := countReplicasByServer(c.layout); test.isReplaced && elapsed > 2*replaceAfter && (!isLost || slices.Min(count) > 0) {
+					t.Fatalf("after %v, the server is lost: %t, and the replica counts are %v", elapsed, isLost, count)
+				}
+				if elapsed > replaceAfter && test.isReplaced && faulty.processes[0].getStatus().Ready {
+					t.Fatalf("the server is ready after %v", elapsed)
+				}
+			}
+			faulty.extraDiskLatency = 0
+			if c.runLong(20 * time.Second); !c.isBalanced() || slices.Min(countReplicasByServer(c.layout)) == 0 {
+				t.Errorf("20 s after the fault, the replica counts are %v: %v", countReplicasByServer(c.layout), c.checkRebalanced())
+			}
+		})
+	}
 }

@@ -2,8 +2,8 @@ import { callApi, createElement, createLink, createTable, formatBytes, setConten
 
 const refreshIntervalMs = 1000;
 const maxListedItems = 20;
-const stateClasses = { ready: "good", waiting: "good", recovering: "warning", partitioned: "bad", unreachable: "bad", forgotten: "muted", degraded: "warning", unavailable: "bad" };
-const stateNames = { waiting: "up, waits for other servers", unreachable: "down" };
+const stateClasses = { ready: "good", waiting: "good", recovering: "warning", stalled: "bad", partitioned: "bad", unreachable: "bad", forgotten: "muted", degraded: "warning", unavailable: "bad" };
+const stateNames = { waiting: "up, waits for other servers", stalled: "stalled on disk I/O", unreachable: "down" };
 
 const formatCount = (count) => Math.round(count).toLocaleString("en");
 const formatMean = (microseconds, count) => (count > 0 ? `${(microseconds / count / 1000).toFixed(2)} ms` : "-");
