@@ -1,13 +1,27 @@
-# A follower whose disk hangs counts as working (open)
+# A follower whose disk hung counted as working
 
 **Found by** a model-run test of storage and membership.
 
-**Shows as** a healthy `status` 15 s after a server's syncs stopped returning, under a light load. `can-stop` then permits a stop that halts
-commits. If the server led no shard, it is never replaced.
+**Showed as** a healthy `status` 15 s after a server's syncs stopped returning, under a light load. `can-stop` then permitted a stop after which
+31 of 100 writes stayed pending. If the server led no shard, it was never replaced.
 
-**Cause.** A leader reports a voter as lagging only once it has dropped entries that the voter lacks. `GetVoterState` and the controller use
-neither the age of the oldest unacknowledged entry nor the server's own sync delay.
+**Cause.** A leader reports a voter as lagging only once it has dropped entries that the voter lacks. `GetVoterState`, `/healthz` and the controller used
+nothing that the server knew about its own disk.
 
-**Next idea,** not attempted: report a voter that has owed an acknowledgement for seconds. That must not replace servers when every disk is slow.
+**Fix.** A server reports a stall once its oldest unsynced batch, its oldest read, or its refusal of writes by a full store is 5 s old. That is
+`timeouts.Backstop`, after which a request that needs the server has failed. A stalled server counts towards no quorum, is not ready, and has an outage.
+The report is the cluster time of the disk's last progress, and the delay of a replacement counts from it. So a disk that completes a sync every few
+seconds is excluded from `can-stop`, but not replaced. The report is a gauge of the status, so no message has changed, and a server of an earlier release counts as before.
 
-**Test.** `TestFollowerWhoseDiskHangsDoesNotCountTowardsAQuorum`.
+| rejected without a trial | why |
+|---|---|
+| The leader reports a voter that has owed an acknowledgement for seconds | It misses the server's idle shards, and the leader's own disk. A replaced server owes nothing, so it would count as recovered and get replicas again. |
+| The time since the last sync alone | A disk with syncs of 20 s would pass `can-stop` for 5 s of every 20. |
+| The age of the oldest unsynced batch alone | It never falls below 5 s on a slow disk under load, which would then be replaced. |
+| Degraded servers do not count | Most are slow by milliseconds, and acknowledge everything. |
+
+**Limits.** `can-stop` counts the server for the first 5 s. A server that has had nothing to write or read since the fault does not know of it.
+
+**Tests.** `TestFollowerWhoseDiskHangsDoesNotCountTowardsAQuorum` and `TestServerIsReplacedOnlyWhileItsDiskMakesNoProgress`.
+
+**Cost.** One comparison per tick. The commit path is unchanged.
