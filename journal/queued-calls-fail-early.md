@@ -19,13 +19,13 @@ Both are from reading the code.
 ## Fix
 
 1. The waits for slots do not count. All 200 calls commit.
-2. If a call's maximum queue delay exceeds the 5 s that a server accepts, the Go client repeats it after a refusal, until that delay has passed. By default that takes a timeout of over 15 s.
+2. If a call's maximum queue delay exceeds the 5 s that a server accepts, the Go and TypeScript clients repeat it after a refusal, until that delay has passed. By default that takes a timeout of over 15 s.
 
 With pauses of up to 1 s, only 564 of the 1,000 calls committed, probably because each runs once before the object's queue refuses it. With pauses from 2.5 to 20 s all do, but in 70 s, for 15 s of work.
 
-**Cost.** A call with a long timeout learns of an overload only after a third of it. The TypeScript and Python clients do not repeat such a call.
+**Cost.** A call with a long timeout learns of an overload only after a third of it. Python repeats every refused request until its timeout.
 
 ## Tests
 
 1. The sandbox's `TestCallThatOnlyWaitsForARunSlotIsNotTooLarge`
-2. The simulator's `TestBurstOfCallsThatFitsItsTimeoutIsNotRefused`
+2. The simulator's `TestBurstOfCallsThatFitsItsTimeoutIsNotRefused`, and TypeScript's "a refused call is repeated only if it may wait for longer than a server lets it"

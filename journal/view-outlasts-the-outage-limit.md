@@ -1,20 +1,27 @@
-# A view fails as unavailable long after the outage limit (open)
+# A view failed as unavailable long after the outage limit
 
 A model-run test found it.
 
-## How it shows
+## How it showed
 
-Two of five servers are killed and restarted, and the others are overloaded. Views without a deadline fail with `ErrUnavailable` after 18 to 39 s, instead of 4 s.
+Two of five servers are killed and restarted, and the others are overloaded. Views without a deadline failed with `ErrUnavailable` after 18 to 39 s, instead of 4 s.
 
 ## Cause
 
-`isOutage` ignores `CODE_RETRY`, which is the code of a request that `route.Table.Park` refuses. `recordResult` then even ends the outage, so the next request has no limit.
-A trace also showed one request that waited for 13 to 22 s. Where in the server it waits is not known.
+`isOutage` ignored `CODE_RETRY`, which is the code of a request that `route.Table.Park` refuses. `recordResult` then even ended the outage, so the next request had no limit,
+and one took 13 to 22 s in the overloaded servers. TypeScript's `recordResponse` had the same mistake.
 
-## Next idea
+## Options
 
-Give that refusal a code or a flag that clients count as an outage, and do not end an outage on it.
+| option | result |
+|---|---|
+| Answer `CODE_NOT_LEADER`, which old Go clients count too. | Rejected after reading: resolves, snapshots and the sequencer repeat only `CODE_RETRY`. |
+| Set `unavailable_shard`. | Rejected after reading: a client then drops its hint for a call, and the sequencer detaches members. |
+| Count every `CODE_RETRY`. | Rejected: the wait for a rebuilt index or for a lock is no outage. |
+| A new field, `lacks_leader`, which older programs ignore. | Chosen. |
 
-## Test
+**Cost.** A transaction whose requests are refused like this for 4 s in all now fails, where it might have succeeded later.
 
-`TestRefusalsToWaitForALeaderCountAsAnOutage` in package `txn`, which is expected to fail. It passes with `CODE_NOT_LEADER`. It does not cover the long wait in the server.
+## Tests
+
+`TestRefusalsToWaitForALeaderCountAsAnOutage` in package `txn`, and TypeScript's "refusals to wait for a leader count as an outage".

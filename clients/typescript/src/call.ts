@@ -1,7 +1,9 @@
 import { create } from "@bufbuild/protobuf";
+import { chooseMaxQueueDelayMs } from "./queuedelay.js";
 import { createAttemptId, fetchOutcome, formatAttempt } from "./attempt.js";
 import type { Connection } from "./connection.js";
-import { conflictSignal, FunctionError, PendingError, QGraphError } from "./errors.js";
+import { drawDelayMs } from "./deadline.js";
+import { conflictSignal, FunctionError, hasCode, PendingError, QGraphError } from "./errors.js";
 import { checkKey, checkName, findShard, limits } from "./keyspace.js";
 import type { Requester } from "./requester.js";
 import * as wire from "./wire.js";
@@ -9,6 +11,8 @@ import * as wire from "./wire.js";
 const maxArgumentBytes = 1 << 20;
 const maxNameBytes = 128;
 const maxCallMs = 10_000;
+/** A server's queue is full for seconds, and a call may run once before it is refused. */
+const refusalBackoff = { firstMs: maxCallMs / 2, limitMs: 2 * maxCallMs };
 /** After this many redirects, a call runs on the shard that it names, even if its key has moved again. */
 const maxRedirects = 3;
 /** A client whose handshake took this long prefers a commit on one more shard to a redirect. */
@@ -23,6 +27,9 @@ export class FunctionCaller {
   #redirectCount = 0;
   #priority: bigint | undefined;
   #hasForgottenHint = false;
+  /** The end of the maximum queue delay, if that is longer than a server accepts. Otherwise it is 0. */
+  #queueDeadlineMs = 0;
+  #refusalCount = 0;
 
   constructor(
     readonly requester: Requester,
@@ -37,6 +44,10 @@ export class FunctionCaller {
   }
 
   async execute(): Promise<wire.CallResult> {
+    const { deadline, maxQueueDelayMs } = this.requester;
+    const timeoutMs = deadline.getTimeoutMs();
+    const queueDelayMs = timeoutMs === 0 ? (maxQueueDelayMs ?? 0) : chooseMaxQueueDelayMs(maxQueueDelayMs, timeoutMs);
+    if (queueDelayMs > maxCallMs / 2) this.#queueDeadlineMs = performance.now() + queueDelayMs;
     let result: wire.CallResult | undefined;
     while (!result) result = await this.#attempt();
     if (result.error) throw new FunctionError(result.error.code, result.error.message, result.error.causeCode);
@@ -86,10 +97,20 @@ export class FunctionCaller {
       this.#shard = directory; // the key may have left the unavailable shard
       this.#hasForgottenHint = true;
     } else {
-      await this.requester.handleFailure(failure, sessionServer).catch((error: unknown) => {
-        if (error !== conflictSignal) throw error;
-      });
+      try {
+        await this.requester.handleFailure(failure, sessionServer);
+      } catch (error) {
+        if (hasCode(error, "overloaded") && performance.now() < this.#queueDeadlineMs) await this.#waitInClient();
+        else if (error !== conflictSignal) throw error;
+      }
     }
+  }
+
+  /** Precedes the repetition of a refused call that may wait for longer than a server lets it. */
+  async #waitInClient(): Promise<void> {
+    const { requester } = this;
+    await requester.deadline.sleep(Math.min(drawDelayMs(refusalBackoff, this.#refusalCount++), this.#queueDeadlineMs - performance.now()));
+    requester.maxQueueDelayMs &&= Math.max(this.#queueDeadlineMs - performance.now(), 1);
   }
 
   async #resolve(call: wire.CallRequest, sessionServer: Connection, sentAtMs: number): Promise<wire.CallResult | undefined> {

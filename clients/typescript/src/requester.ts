@@ -165,7 +165,7 @@ export class Requester {
   recordResponse(response: Response, sentAtMs: number): void {
     this.#lastSentAtMs = sentAtMs;
     this.locations?.applyRedirects(response.failure?.redirects ?? response.redirects);
-    if (response.failure?.code === Code.UNAVAILABLE) this.outage.record(sentAtMs);
+    if (response.failure?.code === Code.UNAVAILABLE || response.failure?.lacksLeader) this.outage.record(sentAtMs);
     else this.outage.isOngoing = false;
   }
 

@@ -10,7 +10,7 @@ import * as wire from "../dist/wire.js";
 import { waitUntil } from "./cluster.js";
 
 type Batch = MessageInitShape<typeof wire.ResponseBatchSchema>;
-type Answer = (operation: wire.Request["operation"]) => Partial<Pick<wire.Response, "feed" | "failure" | "items" | "range" | "indexes">>;
+type Answer = (operation: wire.Request["operation"]) => Partial<Pick<wire.Response, "feed" | "failure" | "items" | "range" | "indexes" | "call">>;
 
 /** Starts a server with one shard. openSession is called for each connection, and returns what answers its requests. */
 async function startServer(context: TestContext, openSession: (send: (batch: Batch) => void, socket: WebSocket) => Answer, welcome = {}) {
@@ -295,6 +295,25 @@ test("the failovers during one wait do not add up to an outage", async (context)
   });
   const client = await connect(context, address, { pingTimeoutMs: 2000, cacheBytes: 0 });
   await client.update(async (tx) => (await tx.get("a"), validationCount > 6 || tx.wait()));
+});
+
+test("refusals to wait for a leader count as an outage", async (context) => {
+  const { address } = await startServer(context, () => () => ({ failure: create(wire.FailureSchema, { code: wire.Code.RETRY, lacksLeader: true }) }));
+  const client = await connect(context, address, { pingTimeoutMs: 2000, timeoutMs: 30_000 });
+  await assert.rejects(client.view((tx) => tx.get("a")), /waited .* for servers or leaders/);
+});
+
+test("a refused call is repeated only if it may wait for longer than a server lets it", async (context) => {
+  let callCount = 0;
+  const refusal = { failure: create(wire.FailureSchema, { code: wire.Code.OVERLOADED, isSaturated: true }) };
+  const { address } = await startServer(context, () => (operation) => {
+    if (operation.case !== "call") return {};
+    return ++callCount <= 2 ? refusal : { call: create(wire.CallResultSchema) };
+  });
+  const client = await connect(context, address);
+  await assert.rejects(client.call("f", "a", new Uint8Array(), { timeoutMs: 10_000 }), { code: "overloaded" });
+  await client.call("f", "a", new Uint8Array(), { timeoutMs: 100_000 });
+  assert.equal(callCount, 3);
 });
 
 test("a live query starts after the frames that its client has seen", async (context) => {

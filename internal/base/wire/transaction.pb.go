@@ -2033,6 +2033,7 @@ type Failure struct {
 	// If the servers are split, the client may reach them.
 	UnreachableReplicas []*Endpoint `protobuf:"bytes,6,rep,name=unreachable_replicas,json=unreachableReplicas,proto3" json:"unreachable_replicas,omitempty"`
 	UnavailableShard    *uint32     `protobuf:"varint,171,opt,name=unavailable_shard,json=unavailableShard,proto3,oneof" json:"unavailable_shard,omitempty"`        // with CODE_UNAVAILABLE: a shard that has no leader, or is damaged
+	LacksLeader         bool        `protobuf:"varint,180,opt,name=lacks_leader,json=lacksLeader,proto3" json:"lacks_leader,omitempty"`                             // with CODE_RETRY: a shard has no leader, and the request was not allowed to wait for one
 	IsTotalOutage       bool        `protobuf:"varint,17,opt,name=is_total_outage,json=isTotalOutage,proto3" json:"is_total_outage,omitempty"`                      // with CODE_UNAVAILABLE: this server reaches no leader of any shard
 	RefusedCallNonces   []uint64    `protobuf:"fixed64,140,rep,packed,name=refused_call_nonces,json=refusedCallNonces,proto3" json:"refused_call_nonces,omitempty"` // with CODE_RETRY: these calls of a Prepare can never get a vote
 	IsSaturated         bool        `protobuf:"varint,15,opt,name=is_saturated,json=isSaturated,proto3" json:"is_saturated,omitempty"`                              // with CODE_OVERLOADED: the overload has lasted, so clients should start less work
@@ -2168,6 +2169,13 @@ func (x *Failure) GetUnavailableShard() uint32 {
 		return *x.UnavailableShard
 	}
 	return 0
+}
+
+func (x *Failure) GetLacksLeader() bool {
+	if x != nil {
+		return x.LacksLeader
+	}
+	return false
 }
 
 func (x *Failure) GetIsTotalOutage() bool {
@@ -2443,7 +2451,7 @@ const file_qgraph_wire_v1_transaction_proto_rawDesc = "" +
 	"\tprincipal\x18\xac\x01 \x01(\tR\tprincipal\x12*\n" +
 	"\x10returns_versions\x18\x8d\x01 \x01(\bR\x0freturnsVersions\x12$\n" +
 	"\rcontended_key\x18\x8e\x01 \x01(\tR\fcontendedKeyB\x12\n" +
-	"\x10_retaining_shard\"\xe7\x06\n" +
+	"\x10_retaining_shard\"\x8b\a\n" +
 	"\aFailure\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.qgraph.wire.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12*\n" +
@@ -2460,7 +2468,8 @@ const file_qgraph_wire_v1_transaction_proto_rawDesc = "" +
 	"\x10catalog_mismatch\x183 \x01(\v2\x1f.qgraph.wire.v1.CatalogMismatchR\x0fcatalogMismatch\x12J\n" +
 	"\x10unique_violation\x184 \x01(\v2\x1f.qgraph.wire.v1.UniqueViolationR\x0funiqueViolation\x12K\n" +
 	"\x14unreachable_replicas\x18\x06 \x03(\v2\x18.qgraph.wire.v1.EndpointR\x13unreachableReplicas\x121\n" +
-	"\x11unavailable_shard\x18\xab\x01 \x01(\rH\x00R\x10unavailableShard\x88\x01\x01\x12&\n" +
+	"\x11unavailable_shard\x18\xab\x01 \x01(\rH\x00R\x10unavailableShard\x88\x01\x01\x12\"\n" +
+	"\flacks_leader\x18\xb4\x01 \x01(\bR\vlacksLeader\x12&\n" +
 	"\x0fis_total_outage\x18\x11 \x01(\bR\risTotalOutage\x12/\n" +
 	"\x13refused_call_nonces\x18\x8c\x01 \x03(\x06R\x11refusedCallNonces\x12!\n" +
 	"\fis_saturated\x18\x0f \x01(\bR\visSaturated\x123\n" +

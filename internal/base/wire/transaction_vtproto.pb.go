@@ -666,6 +666,7 @@ func (m *Failure) CloneVT() *Failure {
 	r.HasWrongEntries = m.HasWrongEntries
 	r.CatalogMismatch = m.CatalogMismatch.CloneVT()
 	r.UniqueViolation = m.UniqueViolation.CloneVT()
+	r.LacksLeader = m.LacksLeader
 	r.IsTotalOutage = m.IsTotalOutage
 	r.IsSaturated = m.IsSaturated
 	r.ConcernsOnlyResults = m.ConcernsOnlyResults
@@ -2553,6 +2554,18 @@ func (m *Failure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksLeader {
+		i--
+		if m.LacksLeader {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.UnavailableShard != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.UnavailableShard))
 		i--
@@ -3663,6 +3676,9 @@ func (m *Failure) SizeVT() (n int) {
 	}
 	if m.UnavailableShard != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.UnavailableShard))
+	}
+	if m.LacksLeader {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8785,6 +8801,26 @@ func (m *Failure) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.UnavailableShard = &v
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksLeader", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksLeader = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -91,7 +91,8 @@ func (r *requester) waitForSessionServer() (sessionServer *SessionServer, err er
 // isOutage reports whether a call has failed because of a server or a shard.
 func isOutage(response *wire.Response, err error) bool {
 	code := response.GetFailure().GetCode()
-	return errors.Is(err, ErrConnectionLost) || code == wire.Code_CODE_UNAVAILABLE || code == wire.Code_CODE_NOT_LEADER
+	return errors.Is(err, ErrConnectionLost) || code == wire.Code_CODE_UNAVAILABLE || code == wire.Code_CODE_NOT_LEADER ||
+		response.GetFailure().GetLacksLeader()
 }
 
 // recordResult starts or ends an outage, by the result of a request that was sent at sentAt.

@@ -10,7 +10,6 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/protocol/link"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/nodestate"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/route"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // The shard has no leader. For 30 s the server refuses each request, and then it reports the shard as unavailable.
@@ -43,5 +42,7 @@ func TestRefusalsToWaitForALeaderCountAsAnOutage(t *testing.T) {
 	state := nodestate.NewState(1, 1, &wire.Layout{})
 	routes := route.NewTable(state, link.NewTable(state, nil))
 	routes.MaxParkedCount = 0
-	knownbug.ExpectFailure(t, checkView(routes.Park(new(route.Parking), 0)))
+	if err := checkView(routes.Park(new(route.Parking), 0)); err != nil {
+		t.Fatal(err)
+	}
 }

@@ -135,6 +135,12 @@ func (ct *callTable) sendCall(c *call) {
 		ct.links.SendShardRequest(c.server, &c.request)
 		return
 	}
+	if redirects := ct.locator.redirectToDirectories(c); redirects != nil {
+		ct.removeCall(c)
+		c.group.pendingCount--
+		ct.startGroup(c.group, followRedirects(c, redirects))
+		return
+	}
 	if failure := cmp.Or(ct.routes.CheckAvailability(shard), ct.routes.Park(&c.parking, c.request.SizeVT())); failure != nil {
 		ct.finishCall(c, &wire.ShardResponse{Failure: failure})
 	}

@@ -203,6 +203,30 @@ func (lc *locator) followProbe(probe *call, response *wire.ShardResponse) []call
 	return lc.appendReadCalls(nil, request, probe.group.getMemory())
 }
 
+// redirectToDirectories takes a call whose shard has no leader. If hints chose that shard for keys whose directories have
+// a leader, it returns a redirect for each key of the call: to the directory for those, and to the same shard for the others.
+func (lc *locator) redirectToDirectories(c *call) (redirects []*wire.Redirect) {
+	request := c.request.Read
+	isHinted := func(key string) bool {
+		_, isWatched := lc.findWatchedShard(key)
+		return !isWatched && keyspace.IsMovable(key) && lc.routes.FindLeader(lc.getShard(key)) != 0
+	}
+	if request == nil || c.redirectCount > 0 || c.probedRead != nil || c.isPage || !slices.ContainsFunc(request.Keys, isHinted) {
+		return nil
+	}
+	for index, key := range request.Keys {
+		redirect := &wire.Redirect{Shard: c.request.Shard, Read: &wire.Read{Key: key}}
+		if len(request.Counters) > 0 {
+			redirect.Read.Counter = request.Counters[index]
+		}
+		if isHinted(key) {
+			redirect.Shard = lc.getShard(key)
+		}
+		redirects = append(redirects, redirect)
+	}
+	return redirects
+}
+
 // followRedirects returns the calls that ask other shards for what the shard of c lacks.
 func followRedirects(c *call, redirects []*wire.Redirect) (calls []call) {
 	slices.SortStableFunc(redirects, func(a, b *wire.Redirect) int { return cmp.Compare(a.Shard, b.Shard) })

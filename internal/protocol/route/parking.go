@@ -15,7 +15,9 @@ func (t *Table) Park(request *Parking, byteCount int) *wire.Failure {
 	case request.isParked:
 	case t.parkedCount >= t.MaxParkedCount || t.parkedBytes >= t.MaxParkedBytes:
 		t.process.Counters.OverloadRefusals++
-		return wire.NewFailure(wire.Code_CODE_RETRY, "%d requests are already waiting for a shard's leader", t.parkedCount)
+		failure := wire.NewFailure(wire.Code_CODE_RETRY, "%d requests are already waiting for a shard's leader", t.parkedCount)
+		failure.LacksLeader = true
+		return failure
 	default:
 		*request = Parking{true, byteCount}
 		t.parkedCount++

@@ -7,14 +7,13 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // An object whose directory is shard 0 has moved from shard 1 to shard 2, and then shard 1 loses its leader and its majority.
 // The trigger is a read through the session server before the move, which leaves a hint in its location cache.
 func TestReadWithAStaleHintDoesNotNeedTheHintedShard(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, checkAfterControl(t, func(hasHint bool) error {
+	err := checkAfterControl(t, func(hasHint bool) error {
 		c := startClusterWithThreeSeparateShards(t)
 		key, writerServers, readerServers := c.findKeyWithPrefix("shipment", 0), c.servers[:1], c.servers[9:]
 		runOn := func(servers []*server, function func(*txn.Tx) error) {
@@ -41,5 +40,8 @@ func TestReadWithAStaleHintDoesNotNeedTheHintedShard(t *testing.T) {
 		c.waitForLeader(1).pause(time.Hour)
 		c.pauseMajority(time.Hour)
 		return c.runTransaction(readerServers, livenessTimeout, readObject)
-	}))
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
 }
