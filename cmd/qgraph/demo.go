@@ -49,7 +49,7 @@ With --tls, the board signs in by token, and the servers confine each dispatcher
 		if err != nil {
 			return err
 		}
-		listener, err := listenForBoard(&config)
+		listener, err := listenForBoard(&config, flags.Lookup("base-port").Value.String() == "0")
 		if err != nil {
 			return err
 		}
@@ -86,15 +86,18 @@ func setUpBoard(ctx context.Context, local *devcluster.Cluster) error {
 	return errors.Join(dispatchboard.SetUp(ctx, administrator), administrator.Close())
 }
 
-// listenForBoard takes the port after the servers' ports, and makes the servers allow its origin.
-func listenForBoard(config *devcluster.Config) (net.Listener, error) {
+// listenForBoard takes the port after the servers' ports, or any if usesFreePorts is set, and makes the servers allow its origin.
+func listenForBoard(config *devcluster.Config, usesFreePorts bool) (net.Listener, error) {
+	if _, err := config.AdoptExisting(); err != nil {
+		return nil, err
+	}
 	port := 0
-	if config.BasePort != 0 && config.ServerCount != 0 {
+	if !usesFreePorts {
 		port = config.BasePort + 2*config.ServerCount
 	}
 	listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
 	if err != nil {
-		return nil, fmt.Errorf("the dispatch board needs a free port; try another --base-port: %w", err)
+		return nil, fmt.Errorf("the dispatch board needs a free port; try --base-port 0: %w", err)
 	}
 	origin := "http://" + listener.Addr().String()
 	config.ServerArguments = append(config.ServerArguments, "--allow-origin", origin+","+strings.Replace(origin, "127.0.0.1", "localhost", 1))

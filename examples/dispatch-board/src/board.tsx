@@ -80,6 +80,7 @@ interface DropTargetProps {
 
 function DropTarget({ store, truckKey, title, description, children }: DropTargetProps) {
   const isTarget = store.canMoveSelected(truckKey);
+  const reference = store.selected?.json<Shipment>().reference;
   const drop = (event: Event) => {
     event.preventDefault();
     store.moveSelected(truckKey);
@@ -89,8 +90,9 @@ function DropTarget({ store, truckKey, title, description, children }: DropTarge
       <header>
         <h3>{title}</h3>
         {isTarget ? (
-          <button aria-label={`Move to ${title}`} onClick={drop}>
-            Move here
+          // It names the load, which a search may have selected although the board does not list it.
+          <button aria-label={`Move ${reference} to ${title}`} onClick={drop}>
+            Move {reference}
           </button>
         ) : (
           <span class="muted">{description}</span>

@@ -19,7 +19,7 @@ export function animateMovedCards(render: () => void): void {
   }
 }
 
-/** Moves the focus to the next or the previous "Move here" button, cyclically. */
+/** Moves the focus to the next or the previous "Move" button, cyclically. */
 export function focusAdjacentTarget(step: 1 | -1): void {
   const panels = [...document.querySelectorAll<HTMLElement>(".panel")];
   let index = panels.findIndex((panel) => panel.contains(document.activeElement));

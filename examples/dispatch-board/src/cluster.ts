@@ -4,6 +4,8 @@ export interface Server {
   running: boolean;
 }
 
+const reconnectDelayMs = 1000;
+
 /** A browser does not trust the demo's certificates, so it reaches a server with TLS through the page's own server. */
 export function getSessionUrl(server: Server): string {
   return server.url.startsWith("https:") ? new URL(`demo/servers/${server.id}`, location.href).href : server.url;
@@ -17,18 +19,27 @@ export class DemoCluster {
   /** Resolves once `servers` is known. */
   readonly loaded: Promise<void>;
 
-  constructor(onChange: () => void) {
+  constructor(readonly onChange: () => void) {
+    this.loaded = new Promise((resolve) => this.#connect(resolve));
+  }
+
+  /** The demo has ended while a new connection fails. One that was open may merely have been dropped. */
+  #connect(onLoad: () => void): void {
     const socket = new WebSocket(new URL("demo/servers", location.href.replace(/^http/, "ws")));
+    let hasReceived = false;
     socket.onmessage = (event) => {
       ({ servers: this.servers, faultTolerance: this.faultTolerance } = JSON.parse(event.data));
-      onChange();
+      [hasReceived, this.hasEnded] = [true, false];
+      onLoad();
+      this.onChange();
     };
     socket.onclose = () => {
+      setTimeout(() => this.#connect(onLoad), hasReceived ? 0 : reconnectDelayMs);
+      if (hasReceived) return;
       this.hasEnded = true;
       this.servers = this.servers.map((server) => ({ ...server, running: false }));
-      onChange();
+      this.onChange();
     };
-    this.loaded = new Promise((resolve) => socket.addEventListener("message", () => resolve()));
   }
 
   get downCount(): number {

@@ -9,10 +9,15 @@ export interface Activity {
   state: "sent" | "committed" | "pending" | "refused";
   title: string;
   detail: string;
+  /** Set while the state is "pending". */
+  attempt?: string;
 }
 
 const maxFinishedCount = 9;
 const alreadyMovedText = "Someone else moved this load first.";
+const unknownResultText = "The result is unknown. Check where the load is now.";
+/** In sessionStorage, which a reload keeps. */
+const unfinishedMovesKey = "unfinished-moves";
 
 export function callMove(client: Client, move: Move): Promise<unknown> {
   return client.callJson("board.move-shipment", move.shipment, move);
@@ -20,6 +25,14 @@ export function callMove(client: Client, move: Move): Promise<unknown> {
 
 function isFinished({ state }: Activity): boolean {
   return state === "committed" || state === "refused";
+}
+
+/** Waits for the outcome of a pending move, and returns its state and detail. */
+function resolveMove(client: Client, attempt: string): Promise<[Activity["state"], string]> {
+  return client.resolve(attempt, { timeoutMs: Infinity }).then(
+    (isCommitted) => (isCommitted ? ["committed", "Moved, once the servers were back."] : ["refused", "Not moved. The outage cancelled it."]),
+    () => ["refused", unknownResultText],
+  );
 }
 
 /** Makes the user's moves, and keeps their outcomes. */
@@ -35,7 +48,24 @@ export class MoveLog {
   constructor(
     readonly fleet: LiveView,
     readonly onChange: () => void,
-  ) {}
+  ) {
+    const restored: Activity[] = JSON.parse(sessionStorage.getItem(unfinishedMovesKey) ?? "[]");
+    this.activities = restored.map((activity) => (activity.attempt ? activity : { ...activity, state: "refused", detail: unknownResultText }));
+    this.#lastId = Math.max(0, ...restored.map(({ id }) => id));
+    this.notice = this.activities[0];
+    this.#storeUnfinishedMoves();
+  }
+
+  /** Learns the outcomes of the moves that were pending when the page was reloaded. */
+  resolveRestoredMoves(client: Client): void {
+    for (const { attempt, ...activity } of this.activities) {
+      if (attempt) void resolveMove(client, attempt).then(([state, detail]) => this.#record({ ...activity, state, detail }, true));
+    }
+  }
+
+  #storeUnfinishedMoves(): void {
+    sessionStorage.setItem(unfinishedMovesKey, JSON.stringify(this.activities.filter((activity) => !isFinished(activity))));
+  }
 
   isMoving(shipmentKey: string): boolean {
     return this.activities.some((activity) => activity.shipmentKey === shipmentKey && !isFinished(activity));
@@ -60,9 +90,9 @@ export class MoveLog {
   async moveShipment(client: Client, move: Move, object: GraphObject): Promise<void> {
     const [id, shipment] = [++this.#lastId, object.json<Shipment>()];
     const targetName = move.to ? this.fleet.getCarrier(move.to).name : "unassigned";
-    const report = (state: Activity["state"], detail: string, { isNotice = true } = {}) => {
+    const report = (state: Activity["state"], detail: string, { isNotice = true, attempt = "" } = {}) => {
       if (state === "committed") this.#committedMoves.set(object.key, { version: object.version, targetName });
-      this.#record({ id, shipmentKey: move.shipment, state, title: `${shipment.reference} to ${targetName}`, detail }, isNotice);
+      this.#record({ id, shipmentKey: move.shipment, state, title: `${shipment.reference} to ${targetName}`, detail, attempt }, isNotice);
     };
     report("sent", "Saving", { isNotice: false });
     const startedAtMs = performance.now();
@@ -71,11 +101,8 @@ export class MoveLog {
       report("committed", `Moved in ${(performance.now() - startedAtMs).toFixed(1)} ms`, { isNotice: false });
     } catch (error) {
       if (!(error instanceof PendingError)) return report("refused", `Not moved. ${this.#describeRefusal(error, move, shipment)}`);
-      report("pending", "Not confirmed yet. The result will appear when enough servers are back.");
-      await client.resolve(error.attempt, { timeoutMs: Infinity }).then(
-        (isCommitted) => (isCommitted ? report("committed", "Moved, once the servers were back.") : report("refused", "Not moved. The outage cancelled it.")),
-        () => report("refused", "The result is unknown. Check where the load is now."),
-      );
+      report("pending", "Not confirmed yet. The result will appear when enough servers are back.", { attempt: error.attempt });
+      report(...(await resolveMove(client, error.attempt)));
     }
   }
 
@@ -84,6 +111,7 @@ export class MoveLog {
     const others = this.activities.filter((activity) => activity.id !== changed.id);
     this.activities = [changed, ...others].filter((activity) => !isFinished(activity) || ++finishedCount <= maxFinishedCount);
     if (isNotice) this.notice = changed;
+    this.#storeUnfinishedMoves();
     this.onChange();
   }
 

@@ -11,7 +11,7 @@ export function OutageBanner({ store }: { store: Store }) {
 }
 
 function OutageCause({ store: { cluster, failure } }: { store: Store }) {
-  if (cluster.hasEnded) return <>The demo has ended. Start it again, and reload this page.</>;
+  if (cluster.hasEnded) return <>The demo has ended, or cannot be reached. If you start it again, reload this page.</>;
   if (failure) return <>Reload to try again. ({failure.message})</>;
   if (cluster.downCount === 0) return <>It is waiting for the servers, and will resume by itself.</>;
   const names = new Intl.ListFormat("en-GB").format(cluster.servers.filter((server) => !server.running).map((server) => server.id));

@@ -16,6 +16,7 @@ export function Sidebar({ store }: { store: Store }) {
 
 function Search({ store }: { store: Store }) {
   const shipments = store.search?.listPage() ?? [];
+  const isFrozen = store.connection === "frozen";
   const describeLocation = (truckKey: string) => (store.fleet.objects.has(truckKey) ? store.fleet.getCarrier(truckKey).name : "unassigned");
   return (
     <section role="search">
@@ -23,9 +24,10 @@ function Search({ store }: { store: Store }) {
         <h2>Find a load</h2>
       </header>
       <input type="search" aria-label="Reference, cargo, destination or truck" placeholder="DF-4112, steel, or truck 102" maxLength={40} onInput={(event) => store.setSearchText(event.currentTarget.value)} />
+      {store.search && isFrozen && <p class="urgent">{store.search.isLoaded ? "These results may be out of date." : "The search is waiting for the servers."}</p>}
       {store.search?.isLoaded && shipments.length === 0 && <p class="muted">No load matches.</p>}
       {shipments.map((shipment) => (
-        <button key={shipment.key} class="result" title="Select this load" onClick={() => store.select(shipment)}>
+        <button key={shipment.key} class="result" title="Select this load" aria-pressed={store.selected?.key === shipment.key} onClick={() => store.select(shipment)}>
           <b>{shipment.json<Shipment>().reference}</b>
           <span>{shipment.json<Shipment>().cargo}</span>
           <span class="muted">{describeLocation(getTruckKey(shipment))}</span>
@@ -90,7 +92,7 @@ function Activities({ store: { moves } }: { store: Store }) {
       <header>
         <h2>Your moves</h2>
       </header>
-      {moves.activities.length === 0 && <p class="muted">Drag a load to another truck, or select it and choose Move here.</p>}
+      {moves.activities.length === 0 && <p class="muted">Drag a load to another truck, or select it and choose a Move button.</p>}
       {moves.activities.map((activity) => (
         <ActivityRow key={activity.id} activity={activity} />
       ))}

@@ -10,6 +10,8 @@ import { LiveView } from "./view.js";
 const retryDelayMs = 500;
 /** A failover interrupts the live queries for less than this. */
 const freezeDelayMs = 1500;
+/** The first frames take less than this, unless servers are down. */
+const loadTimeoutMs = 4000;
 
 /** Repeats attempt until it is no longer refused for lack of servers. */
 async function retryDuringOutage<T>(attempt: () => Promise<T>): Promise<T> {
@@ -65,6 +67,7 @@ export class Store {
     };
     const client = await retryDuringOutage(() => Client.connect({ urls, discoverServers: false, token: fetchToken, onConnectionChange }));
     this.#client = client;
+    this.moves.resolveRestoredMoves(client);
     this.fleet.run(client, buildFleetQuery(signedInDepot)).catch(this.fail);
     this.backlog.run(client, buildBacklogQuery(signedInDepot)).catch(this.fail);
     for (const view of [this.due, this.search]) this.#runView(view);
@@ -151,11 +154,12 @@ export class Store {
     if (this.#isCurrent) {
       clearTimeout(this.#freezeTimer);
       [this.#freezeTimer, this.#isStalled] = [undefined, false];
-    } else if (this.fleet.isLoaded && this.due.isLoaded) {
-      this.#freezeTimer ??= setTimeout(() => {
+    } else {
+      const freeze = () => {
         this.#isStalled = true;
         this.onChange();
-      }, freezeDelayMs);
+      };
+      this.#freezeTimer ??= setTimeout(freeze, this.fleet.isLoaded && this.due.isLoaded ? freezeDelayMs : loadTimeoutMs);
     }
     this.onChange();
   }

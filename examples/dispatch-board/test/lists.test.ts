@@ -34,6 +34,19 @@ test("a load is found, selected and moved with a few keys", async () => {
   await waitForMove(2, 103, [page]);
 });
 
+test("the buttons name a selected load that the board does not list", async () => {
+  const page = await openBoard();
+  await page.fill("[type=search]", "DF415");
+  const result = page.locator(".result", { hasText: "unassigned" }).last();
+  const reference = await result.locator("b").innerText();
+  await result.click();
+  assert.equal(await result.getAttribute("aria-pressed"), "true");
+  await page.fill("[type=search]", "");
+  assert.equal(await page.locator(".shipment", { hasText: reference }).count(), 0);
+  assert.equal(await page.innerText(`${selectTruck(101)} button`), `Move ${reference}`);
+  await saveScreenshot(page, "selection");
+});
+
 test("a selection ends when someone else moves its load", async () => {
   const [page, mover] = await Promise.all([openBoard(), openBoard()]);
   await page.click(selectShipment(11));

@@ -1,5 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import type { WebSocketRoute } from "playwright-core";
+import { waitUntil } from "../../../clients/typescript/test/cluster.js";
 import { demo, dragShipment, moveByClicks, openBoard, phone, saveScreenshot, selectShipment, selectTruck } from "./demo.js";
 
 test("a pending move stays listed through nine more, and its outcome is shown", async () => {
@@ -22,6 +24,39 @@ test("a pending move stays listed through nine more, and its outcome is shown", 
   const outcome = await page.locator(".notice .activity:not(.pending)", { hasText: "DF-4101 " }).innerText();
   assert.equal(await activity.innerText(), outcome);
   await page.waitForSelector(`main.live ${selectTruck(outcome.includes("Not moved") ? 101 : 202)} ${selectShipment(1)}`);
+});
+
+test("a board that is opened in an outage says so, and a reload keeps a pending move", async () => {
+  const page = await openBoard();
+  const signalServers = (signal: NodeJS.Signals) => demo.cluster.listUrls().forEach((url) => demo.cluster.signalServer(url, signal));
+  await page.fill("[type=search]", "DF4105");
+  await page.click(".result");
+  signalServers("SIGSTOP");
+  try {
+    await page.dispatchEvent(`${selectTruck(202)} button`, "click");
+    await page.waitForSelector(".notice .pending");
+    await page.waitForSelector("[role=search] >> text=These results may be out of date");
+    await page.reload();
+    await page.waitForSelector(".banner >> text=The board cannot be loaded");
+    assert.match(await page.innerText(".notice .pending"), /DF-4105 to Truck 202/);
+  } finally {
+    signalServers("SIGCONT");
+  }
+  const outcome = await page.locator(".notice .activity:not(.pending)").innerText();
+  assert.match(outcome, /Moved, once|The outage cancelled it/);
+  await page.waitForSelector(`main.live ${selectShipment(5)}`);
+  assert.equal(await page.isVisible(`${selectTruck(202)} ${selectShipment(5)}`), outcome.includes("Moved, once"));
+});
+
+test("a dropped connection to the demo does not freeze the board", async () => {
+  const page = await openBoard();
+  const sockets: WebSocketRoute[] = [];
+  await page.routeWebSocket("**/demo/servers", (socket) => void (sockets.push(socket), socket.connectToServer()));
+  await page.reload();
+  await page.waitForSelector("main.live");
+  await sockets[0]!.close();
+  await waitUntil(() => sockets.length === 2);
+  assert.equal(await page.innerText(".connection"), "Live");
 });
 
 test("with three servers killed the board says that it is frozen, and it recovers, also after a reload", async () => {

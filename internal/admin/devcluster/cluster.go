@@ -47,7 +47,7 @@ type Cluster struct {
 // Start starts the servers, creates the cluster unless config.Directory holds one, and waits until
 // it is ready. ctx bounds only the start; the caller must call Stop.
 func Start(ctx context.Context, config Config) (*Cluster, error) {
-	exists, err := config.adoptExisting()
+	exists, err := config.AdoptExisting()
 	if err != nil {
 		return nil, err
 	}

@@ -56,9 +56,9 @@ func writeManifest(directory string, servers []Server) error {
 	return atomicfile.WriteBytes(filepath.Join(directory, manifestName), append(data, '\n'), 0o644)
 }
 
-// adoptExisting takes the server count and the ports of the cluster in c.Directory, if there is one.
+// AdoptExisting takes the server count and the ports of the cluster in c.Directory, if there is one.
 // Its layout holds those addresses, so they cannot change.
-func (c *Config) adoptExisting() (found bool, err error) {
+func (c *Config) AdoptExisting() (found bool, err error) {
 	if c.Directory == "" {
 		return false, nil
 	}
