@@ -32,7 +32,7 @@ export interface Committable {
 }
 
 function buildCommit({ reads, writes, retainingShard, isBatch, overwritten }: Committable, sessionServer: Connection): wire.Commit {
-  const { requester, id, priority, annotation } = reads.state;
+  const { requester, id, priority, annotation, locker } = reads.state;
   const builder = reads.buildParts();
   for (const [key, change] of writes.changes) addToPart(builder.getPart(key), key, change);
   const parts = builder.build();
@@ -55,6 +55,7 @@ function buildCommit({ reads, writes, retainingShard, isBatch, overwritten }: Co
     retryCount: Math.max(requester.failoverCount, Math.min(requester.wrongEntryCount, 1)),
     catalogVersion: indexedPrefixes?.catalogVersion,
     isBatch,
+    keepsAdvisoryLock: requester.lock !== undefined && locker.wasRefused,
     annotation,
     parts,
     groupChanges: listGroupChanges(writes.changes),
@@ -70,7 +71,8 @@ export async function commitRun(run: Committable): Promise<void> {
   const commit = buildCommit(run, sessionServer);
   run.beginAttempt(commit);
   const connection = requester.chooseConnection(sessionServer);
-  requester.lock = undefined; // each Prepare ends it
+  const keptLock = commit.keepsAdvisoryLock ? requester.lock : undefined;
+  requester.lock = undefined; // the Prepares or the front end end it
   const sentAtMs = performance.now();
   const request = create(wire.RequestSchema, { operation: { case: "commit", value: commit }, clientTime: run.clientTime });
   const response = await requester.send(connection, request, sessionServer).catch(() => undefined);
@@ -79,6 +81,7 @@ export async function commitRun(run: Committable): Promise<void> {
     await resolveCommit(run, commit, sessionServer, sentAtMs);
   } else if (response.failure) {
     run.endAttempt?.();
+    if (finalCodes.includes(response.failure.code)) requester.lock = keptLock;
     requester.recordResponse(response, sentAtMs);
     return handleRefusal(run, response.failure, connection);
   }
@@ -90,6 +93,8 @@ export async function commitRun(run: Committable): Promise<void> {
 async function handleRefusal(run: Committable, failure: wire.Failure, connection: Connection): Promise<void> {
   if (run.reads.state.requester.mayRepeatAttempt(failure)) return commitRun(run);
   if (finalCodes.includes(failure.code)) {
+    if (run.retainingShard !== undefined) throw convertFailure(failure); // each member of a batch finds its own result alone (M3)
+    run.reads.state.locker.recordRefusal();
     // The function may have chosen the operation because of a stale read, and the refusal may
     // describe the state before a speculative write that the function has read.
     const wasSpeculative = run.reads.listSpeculativeItems().length > 0;

@@ -98,6 +98,8 @@ export class LockTable {
 export class Locker {
   grantCount = 0;
   runsAlone = false;
+  /** See Commit.keeps_advisory_lock. */
+  wasRefused = false;
   /** The last run that has ended by itself. */
   lastRun: Run | undefined;
   readonly #contendedKeys = new Set<string>();
@@ -115,6 +117,11 @@ export class Locker {
   recordLeave(): void {
     this.grantCount = 1; // it needs no longer lease
     this.runsAlone ||= ++this.#leaveCount >= maxLeaveCount;
+  }
+
+  /** Follows a refusal of a commit that is final if its reads are current. The transaction would probably fail a whole batch. */
+  recordRefusal(): void {
+    this.wasRefused = this.runsAlone = true;
   }
 
   #listWrittenKeys(): string[] {

@@ -67,3 +67,23 @@ test("a batch does not merge a deletion and a later put, which would keep the ob
   const writes = listBatches().flatMap((commit) => commit.parts.flatMap((part) => part.writes));
   assert.deepEqual(writes.filter((write) => write.clearCounters).map((write) => write.key), []);
 });
+
+test("an update that reads a hot object gets its bound violation", async (context) => {
+  await client.update((tx) => ["full/depot", "full/truck"].forEach((key) => tx.put(key, "0")));
+  const writer = await Client.connect({ urls: cluster.listUrls(), timeoutMs: 60_000 });
+  context.after(() => writer.close());
+  // A write follows each refusal that has ended its lock, and precedes the validation of its reads.
+  const { call } = Connection.prototype;
+  context.mock.method(Connection.prototype, "call", async function (this: Connection, request: Request) {
+    const response = await call.call(this, request);
+    if (response.failure?.code === Code.BOUND && !findCommit(request)!.keepsAdvisoryLock) await writer.update((tx) => tx.put("full/depot", "1"));
+    return response;
+  });
+  let runCount = 0;
+  const overload = async (tx: Transaction) => {
+    assert.ok(++runCount <= 10, "the update has run 10 times");
+    await tx.get("full/depot");
+    tx.add("full/truck", "load", 2, { max: 1 });
+  };
+  await assert.rejects(client.update(overload), { code: "bound" });
+});

@@ -1577,8 +1577,9 @@ type Prepare struct {
 	CatalogVersion       uint64                 `protobuf:"varint,50,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`              // from which the index entries were derived (H9)
 	IsMaintenance        bool                   `protobuf:"varint,40,opt,name=is_maintenance,json=isMaintenance,proto3" json:"is_maintenance,omitempty"`                 // see Commit
 	RetainingShard       *uint32                `protobuf:"varint,11,opt,name=retaining_shard,json=retainingShard,proto3,oneof" json:"retaining_shard,omitempty"`
-	HasAdvisoryLock      bool                   `protobuf:"varint,110,opt,name=has_advisory_lock,json=hasAdvisoryLock,proto3" json:"has_advisory_lock,omitempty"` // on one of the attempt's shards
-	LockPriority         uint64                 `protobuf:"varint,111,opt,name=lock_priority,json=lockPriority,proto3" json:"lock_priority,omitempty"`            // of that lock; 0 if it is unknown
+	HasAdvisoryLock      bool                   `protobuf:"varint,110,opt,name=has_advisory_lock,json=hasAdvisoryLock,proto3" json:"has_advisory_lock,omitempty"`       // on one of the attempt's shards
+	LockPriority         uint64                 `protobuf:"varint,111,opt,name=lock_priority,json=lockPriority,proto3" json:"lock_priority,omitempty"`                  // of that lock; 0 if it is unknown
+	KeepsAdvisoryLock    bool                   `protobuf:"varint,191,opt,name=keeps_advisory_lock,json=keepsAdvisoryLock,proto3" json:"keeps_advisory_lock,omitempty"` // see Commit; a leader may ignore it
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1723,6 +1724,13 @@ func (x *Prepare) GetLockPriority() uint64 {
 		return x.LockPriority
 	}
 	return 0
+}
+
+func (x *Prepare) GetKeepsAdvisoryLock() bool {
+	if x != nil {
+		return x.KeepsAdvisoryLock
+	}
+	return false
 }
 
 // VoteReply reports a chosen vote or, if failure is set, a refusal.
@@ -2886,7 +2894,7 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\x05round\x18\x03 \x01(\x04R\x05round\x12\x18\n" +
 	"\aservers\x18\x04 \x03(\rR\aservers\x12)\n" +
 	"\x10reports_position\x18\x05 \x01(\bR\x0freportsPosition\x12)\n" +
-	"\x10suggested_leader\x18\x06 \x01(\rR\x0fsuggestedLeader\"\x83\x05\n" +
+	"\x10suggested_leader\x18\x06 \x01(\rR\x0fsuggestedLeader\"\xb4\x05\n" +
 	"\aPrepare\x12!\n" +
 	"\fattempt_time\x18\x01 \x01(\x04R\vattemptTime\x12#\n" +
 	"\rattempt_nonce\x18\x02 \x01(\x06R\fattemptNonce\x12\x10\n" +
@@ -2904,7 +2912,8 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\x0eis_maintenance\x18( \x01(\bR\risMaintenance\x12,\n" +
 	"\x0fretaining_shard\x18\v \x01(\rH\x00R\x0eretainingShard\x88\x01\x01\x12*\n" +
 	"\x11has_advisory_lock\x18n \x01(\bR\x0fhasAdvisoryLock\x12#\n" +
-	"\rlock_priority\x18o \x01(\x04R\flockPriorityB\x12\n" +
+	"\rlock_priority\x18o \x01(\x04R\flockPriority\x12/\n" +
+	"\x13keeps_advisory_lock\x18\xbf\x01 \x01(\bR\x11keepsAdvisoryLockB\x12\n" +
 	"\x10_retaining_shard\"\x82\x02\n" +
 	"\tVoteReply\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x14\n" +

@@ -538,6 +538,7 @@ func (m *Prepare) CloneVT() *Prepare {
 	r.IsMaintenance = m.IsMaintenance
 	r.HasAdvisoryLock = m.HasAdvisoryLock
 	r.LockPriority = m.LockPriority
+	r.KeepsAdvisoryLock = m.KeepsAdvisoryLock
 	if rhs := m.Participants; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2423,6 +2424,18 @@ func (m *Prepare) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeepsAdvisoryLock {
+		i--
+		if m.KeepsAdvisoryLock {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.LockPriority != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LockPriority))
 		i--
@@ -4268,6 +4281,9 @@ func (m *Prepare) SizeVT() (n int) {
 	}
 	if m.LockPriority != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LockPriority))
+	}
+	if m.KeepsAdvisoryLock {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9033,6 +9049,26 @@ func (m *Prepare) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 191:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsAdvisoryLock", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsAdvisoryLock = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1792,10 +1792,10 @@ type Commit struct {
 	// An attempt that carries several transactions has one of these. It needs members if Response.retains_changes.
 	Members      []*BatchMember `protobuf:"bytes,170,rep,name=members,proto3" json:"members,omitempty"` // in serial order
 	OmitsMembers bool           `protobuf:"varint,171,opt,name=omits_members,json=omitsMembers,proto3" json:"omits_members,omitempty"`
-	// Makes the front end look for a unique violation before it ends the commit's advisory lock. After any refusal, the
-	// client must end that lock itself.
-	ChecksUniquenessFirst bool   `protobuf:"varint,190,opt,name=checks_uniqueness_first,json=checksUniquenessFirst,proto3" json:"checks_uniqueness_first,omitempty"`
-	Annotation            string `protobuf:"bytes,173,opt,name=annotation,proto3" json:"annotation,omitempty"` // the caller's text for the change feed; with members, theirs apply instead
+	// The Prepares do not end the commit's advisory lock, so that it still holds when the reads of a refusal are validated.
+	// The front end ends it with the response, unless that is such a refusal.
+	KeepsAdvisoryLock bool   `protobuf:"varint,191,opt,name=keeps_advisory_lock,json=keepsAdvisoryLock,proto3" json:"keeps_advisory_lock,omitempty"`
+	Annotation        string `protobuf:"bytes,173,opt,name=annotation,proto3" json:"annotation,omitempty"` // the caller's text for the change feed; with members, theirs apply instead
 	// Only a server's call worker sets these.
 	Principal       string `protobuf:"bytes,172,opt,name=principal,proto3" json:"principal,omitempty"`                                     // the caller, if the attempt has one transaction
 	ReturnsVersions bool   `protobuf:"varint,141,opt,name=returns_versions,json=returnsVersions,proto3" json:"returns_versions,omitempty"` // if the front end changes the parts, Response.items has each put's version and location
@@ -1974,9 +1974,9 @@ func (x *Commit) GetOmitsMembers() bool {
 	return false
 }
 
-func (x *Commit) GetChecksUniquenessFirst() bool {
+func (x *Commit) GetKeepsAdvisoryLock() bool {
 	if x != nil {
-		return x.ChecksUniquenessFirst
+		return x.KeepsAdvisoryLock
 	}
 	return false
 }
@@ -2419,7 +2419,7 @@ const file_qgraph_wire_v1_transaction_proto_rawDesc = "" +
 	"\x04adds\x18\x03 \x03(\v2\x13.qgraph.wire.v1.AddR\x04adds\x12\x1e\n" +
 	"\n" +
 	"annotation\x18\x04 \x01(\tR\n" +
-	"annotation\"\x86\b\n" +
+	"annotation\"\xfe\a\n" +
 	"\x06Commit\x12!\n" +
 	"\fattempt_time\x18\x01 \x01(\x04R\vattemptTime\x12#\n" +
 	"\rattempt_nonce\x18\x02 \x01(\x06R\fattemptNonce\x12%\n" +
@@ -2443,8 +2443,8 @@ const file_qgraph_wire_v1_transaction_proto_rawDesc = "" +
 	"\x0fretaining_shard\x18\n" +
 	" \x01(\rH\x00R\x0eretainingShard\x88\x01\x01\x126\n" +
 	"\amembers\x18\xaa\x01 \x03(\v2\x1b.qgraph.wire.v1.BatchMemberR\amembers\x12$\n" +
-	"\romits_members\x18\xab\x01 \x01(\bR\fomitsMembers\x127\n" +
-	"\x17checks_uniqueness_first\x18\xbe\x01 \x01(\bR\x15checksUniquenessFirst\x12\x1f\n" +
+	"\romits_members\x18\xab\x01 \x01(\bR\fomitsMembers\x12/\n" +
+	"\x13keeps_advisory_lock\x18\xbf\x01 \x01(\bR\x11keepsAdvisoryLock\x12\x1f\n" +
 	"\n" +
 	"annotation\x18\xad\x01 \x01(\tR\n" +
 	"annotation\x12\x1d\n" +

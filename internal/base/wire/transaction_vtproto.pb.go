@@ -611,7 +611,7 @@ func (m *Commit) CloneVT() *Commit {
 	r.CatalogVersion = m.CatalogVersion
 	r.IsBatch = m.IsBatch
 	r.OmitsMembers = m.OmitsMembers
-	r.ChecksUniquenessFirst = m.ChecksUniquenessFirst
+	r.KeepsAdvisoryLock = m.KeepsAdvisoryLock
 	r.Annotation = m.Annotation
 	r.Principal = m.Principal
 	r.ReturnsVersions = m.ReturnsVersions
@@ -2293,9 +2293,9 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ChecksUniquenessFirst {
+	if m.KeepsAdvisoryLock {
 		i--
-		if m.ChecksUniquenessFirst {
+		if m.KeepsAdvisoryLock {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2303,7 +2303,7 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb
 		i--
-		dAtA[i] = 0xf0
+		dAtA[i] = 0xf8
 	}
 	if len(m.Annotation) > 0 {
 		i -= len(m.Annotation)
@@ -3589,7 +3589,7 @@ func (m *Commit) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.ChecksUniquenessFirst {
+	if m.KeepsAdvisoryLock {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -8165,9 +8165,9 @@ func (m *Commit) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Annotation = stringValue
 			iNdEx = postIndex
-		case 190:
+		case 191:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ChecksUniquenessFirst", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsAdvisoryLock", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -8184,7 +8184,7 @@ func (m *Commit) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.ChecksUniquenessFirst = bool(v != 0)
+			m.KeepsAdvisoryLock = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -60,6 +60,18 @@ func (f *Failure) IsConflict() bool {
 	return f.GetCode() == Code_CODE_STALE || f.GetCode() == Code_CODE_LOCKED
 }
 
+// DependsOnState reports whether f, which may be nil, is a final refusal of a commit because of the objects' state.
+func (f *Failure) DependsOnState() bool {
+	code := f.GetCode()
+	return code == Code_CODE_BOUND || code == Code_CODE_NOT_FOUND || code == Code_CODE_TOO_LARGE || code == Code_CODE_UNIQUE_VIOLATION
+}
+
+// NeedsValidation reports whether f, which may be nil, is a refusal of a commit that is final if the commit's reads are
+// current (S8). The function may have chosen the refused operation because of a stale read.
+func (f *Failure) NeedsValidation() bool {
+	return f.DependsOnState() || f.GetCode() == Code_CODE_PERMISSION_DENIED || f.GetCode() == Code_CODE_INVALID
+}
+
 // CopyOptions returns a request like r without its keys.
 func (r *ReadRequest) CopyOptions() *ReadRequest {
 	part := new(ReadRequest)

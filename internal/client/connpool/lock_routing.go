@@ -16,7 +16,8 @@ import (
 func (p *Pool) chooseLockConnection(ctx context.Context, sessionServer *Connection, request *wire.Request, options txn.CallOptions) *Connection {
 	switch {
 	case options.Lock != 0:
-		return p.findGrantingConnection(options.Lock, request.GetCommit() != nil || request.GetValidate() != nil)
+		commit := request.GetCommit()
+		return p.findGrantingConnection(options.Lock, commit != nil && !commit.KeepsAdvisoryLock || request.GetValidate().GetTransaction() != 0)
 	case options.LeaderAddress == "":
 		return nil
 	case options.LeaderAddress == sessionServer.address:

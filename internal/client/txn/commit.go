@@ -77,7 +77,7 @@ func (t *Tx) commit() error {
 	}
 	commit.SetAttemptID(runtime.GetClusterTime()+uint64(t.getTimestampOffset(commit).Microseconds()), runtime.DrawRandom())
 	commit.Transaction, commit.Priority = t.getLockOwner()
-	commit.ChecksUniquenessFirst = t.retries.hasMetViolation && t.lock != nil && t.committedBatch == nil
+	commit.KeepsAdvisoryLock = t.retries.wasRefused && t.lock != nil && t.committedBatch == nil
 	t.describeIndexedWrites(commit)
 	commit.Principal, commit.Annotation, commit.WaivesMaintenance = t.options.Principal, t.options.Annotation, t.waivesMaintenance()
 	if b := t.committedBatch; b != nil {
@@ -98,10 +98,9 @@ func (t *Tx) commit() error {
 		t.copies.setCopiesHidden(false)
 	}
 	t.engine.RecordIndexedPrefixes(response)
-	if sent && (!commit.ChecksUniquenessFirst || response.GetFailure() == nil) {
-		t.lock = nil // each Prepare ends it
+	if sent && !(commit.KeepsAdvisoryLock && response.GetFailure().NeedsValidation()) {
+		t.lock = nil // the Prepares or the front end have ended it
 	}
-	t.retries.hasMetViolation = t.retries.hasMetViolation || response.GetFailure().GetUniqueViolation() != nil
 	isInDoubt := err != nil && sent || response.GetFailure().GetCode() == wire.Code_CODE_IN_DOUBT
 	mayAcknowledge, failoverCount := true, t.retries.failoverCount
 	if isInDoubt {
@@ -129,13 +128,10 @@ func (t *Tx) commit() error {
 	case response.Failure.GetHasWrongEntries() && t.retries.wrongEntryCount < maxWrongEntryAttempts:
 		t.retries.wrongEntryCount++
 		return t.commit()
-	case dependsOnState(response.Failure) && t.hasSpeculativeRead():
-		// The refusal may describe the state before a write that the function has already read.
-		if err = t.validate(0); err == nil {
-			return t.commit()
-		}
+	case response.Failure.NeedsValidation():
+		return t.handleRefusal(response.Failure)
 	case response.Failure != nil:
-		err = t.handleRefusal(response.Failure, sentAt)
+		err = cmp.Or(t.handleFailure(response.Failure, sentAt), errConflict)
 	case t.options.Stats != nil && t.committedBatch == nil: // takeOutcome sets a member's clock
 		t.stats.Clock = decodeClock(response.Clock)
 	}
@@ -149,18 +145,18 @@ func (t *Tx) commit() error {
 	return err
 }
 
-// handleRefusal never returns nil.
-func (t *Tx) handleRefusal(failure *wire.Failure, sentAt time.Duration) error {
-	if dependsOnState(failure) || failure.Code == wire.Code_CODE_PERMISSION_DENIED || failure.Code == wire.Code_CODE_INVALID {
-		// The function may have chosen the refused operation because of a stale read.
+// handleRefusal returns failure as an error if the run's reads are current (S8).
+func (t *Tx) handleRefusal(failure *wire.Failure) error {
+	if t.committedBatch != nil { // no member reports the failure: each finds its own result alone (M3)
+		return ConvertFailure(failure)
+	}
+	t.retries.wasRefused, t.locking.runsAlone = true, true // it would probably fail a whole batch
+	if !failure.DependsOnState() || !t.hasSpeculativeRead() {
 		return t.validateResult(ConvertFailure(t.hideUnreadableKey(failure)))
 	}
-	return cmp.Or(t.handleFailure(failure, sentAt), errConflict)
-}
-
-// dependsOnState reports whether failure, which may be nil, is a final refusal because of the objects' state.
-func dependsOnState(failure *wire.Failure) bool {
-	code := failure.GetCode()
-	return code == wire.Code_CODE_BOUND || code == wire.Code_CODE_NOT_FOUND || code == wire.Code_CODE_TOO_LARGE ||
-		code == wire.Code_CODE_UNIQUE_VIOLATION
+	// The refusal may describe the state before a write that the function has already read.
+	if err := t.validate(0); err != nil {
+		return err
+	}
+	return t.commit()
 }

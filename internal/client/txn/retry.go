@@ -73,7 +73,7 @@ type retryState struct {
 	forbidsDetour        bool
 	redirectCount        int
 	wrongEntryCount      int
-	hasMetViolation      bool // of a unique index
+	wasRefused           bool // see wire.Commit.KeepsAdvisoryLock
 	forgottenShards      []uint32
 	timestampOffset      time.Duration
 	outage               outageState

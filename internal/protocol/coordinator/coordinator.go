@@ -97,7 +97,7 @@ func (t *Table) buildPrepare(commit *wire.Commit, run uint64, sessionServer uint
 		IsMaintenance:   commit.IsMaintenance,
 		RetainingShard:  commit.RetainingShard,
 		CatalogVersion:  commit.CatalogVersion,
-		HasAdvisoryLock: commit.HasAdvisoryLock, LockPriority: commit.LockPriority,
+		HasAdvisoryLock: commit.HasAdvisoryLock, LockPriority: commit.LockPriority, KeepsAdvisoryLock: commit.KeepsAdvisoryLock,
 	}
 }
 

@@ -3,7 +3,6 @@ package frontend
 import (
 	"slices"
 
-	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/indexing"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/relocation"
@@ -66,47 +65,14 @@ func (cs *commitService) startIndexedCommit(op *operation, commit *wire.Commit, 
 		indexed.repeatable = nil
 	}
 	switch failure := indexed.entries.FindFailure(commit); {
-	case failure == nil && commit.ChecksUniquenessFirst && !commit.IsBatch:
-		cs.checkUniqueness(op, commit, plan, indexed)
 	case failure == nil:
 		cs.startCommit(op, commit, plan, indexed)
 	case commit.IsBatch && failure.Code == wire.Code_CODE_INVALID: // its members run alone (M3)
 		cs.refuseCommit(op, commit, failure)
 	default:
-		if !commit.ChecksUniquenessFirst {
-			cs.locks.endLock(cs.locks.findGrantedLock(commit.Transaction), nil)
-		}
+		cs.locks.endRefusedLock(commit)
 		cs.refuseEntries(op, commit, plan, indexed.entries, failure)
 	}
-}
-
-// checkUniqueness refuses commit if a current entry proves a violation, and otherwise starts it. No Prepare has ended
-// its advisory lock then, so the client can validate reads that others would overwrite at once.
-func (cs *commitService) checkUniqueness(op *operation, commit *wire.Commit, plan relocation.Result, indexed indexedCommit) {
-	request := indexed.entries.BuildUniqueRead()
-	if request == nil {
-		cs.startCommit(op, commit, plan, indexed)
-		return
-	}
-	if lock := cs.locks.findGrantedLock(commit.Transaction); lock != nil {
-		cs.locks.extendLock(lock)
-	}
-	cs.calls.startCalls(op.session, cs.locator.splitRead(request), false, func(response *wire.Response) {
-		violation, entry := indexed.entries.FindViolation(response.Items)
-		if violation == nil {
-			cs.startCommit(op, commit, plan, indexed)
-			return
-		}
-		validation, shard := make([]call, 1), keyspace.FindShard(entry.Key, uint32(len(cs.process.Layout.Shards)))
-		validation[0].request.Shard, validation[0].request.Validate = shard, &wire.Part{Shard: shard, Reads: []*wire.Read{entry}}
-		cs.calls.startCalls(op.session, validation, false, func(response *wire.Response) {
-			if response.Failure != nil {
-				cs.startCommit(op, commit, plan, indexed)
-			} else {
-				cs.refuseEntries(op, commit, plan, indexed.entries, violation)
-			}
-		})
-	})
 }
 
 // refuseEntries reports a failure that the front end has derived from its catalog, if that is current. No leader
@@ -128,7 +94,7 @@ func (cs *commitService) refuseEntries(op *operation, commit *wire.Commit, plan 
 
 // refuseCommit also ends the commit's advisory lock, as its Prepares would have.
 func (cs *commitService) refuseCommit(op *operation, commit *wire.Commit, failure *wire.Failure) {
-	cs.locks.endLock(cs.locks.findGrantedLock(commit.Transaction), nil)
+	cs.locks.endRefusedLock(commit)
 	op.finish(&wire.Response{Failure: failure})
 }
 

@@ -69,11 +69,10 @@ type advisoryLock struct {
 	lease, grantedAt, expiresAt time.Duration // 0 until the grant
 	isEnded, needsRestart       bool
 	// usesCopies is set if the contended object has a backlog, and this front end leads it and so sees its commits.
-	usesCopies bool
-	wasLeader  bool // of the first shard, when this front end asked for its part
-	isTimed    bool // see turnTimer
-	// outlivesRefusal is set if the client releases the lock after a refusal of its commit; see wire.Commit.ChecksUniquenessFirst.
-	outlivesRefusal bool
+	usesCopies       bool
+	wasLeader        bool // of the first shard, when this front end asked for its part
+	isTimed          bool // see turnTimer
+	outlivesPrepares bool // see wire.Commit.KeepsAdvisoryLock
 }
 
 // startLock starts to acquire a lock for the requests of q, in place of any that is being acquired.
@@ -397,10 +396,12 @@ func (ls *lockService) extendLock(lock *advisoryLock) {
 
 // beginLockedRequest takes a request under lock.
 func (ls *lockService) beginLockedRequest(lock *advisoryLock, request *wire.Request) {
-	lock.outlivesRefusal = request.GetCommit().GetChecksUniquenessFirst()
+	lock.outlivesPrepares = request.GetCommit().GetKeepsAdvisoryLock()
 	switch commit := request.GetCommit(); {
 	case request.GetValidate() != nil:
 		ls.endLock(lock, request.GetValidate().Parts)
+	case lock.outlivesPrepares: // the lease allows for the client's round trips, and not for those of a commit and a validation
+		ls.renewLock(lock, max(lock.lease, advisory.AcquisitionTimeout))
 	case commit == nil || len(commit.GroupChanges) > 0: // the front end first reads the objects that move
 		ls.extendLock(lock)
 		ls.countTurn(lock, &ls.process.Counters.LockTurnReads)
@@ -410,30 +411,41 @@ func (ls *lockService) beginLockedRequest(lock *advisoryLock, request *wire.Requ
 }
 
 // finishLockedRequest precedes the response to a request under lock. A refused commit may have sent no Prepare.
-func (ls *lockService) finishLockedRequest(lock *advisoryLock, isRefusedCommit bool) {
+func (ls *lockService) finishLockedRequest(lock *advisoryLock, isCommit bool, failure *wire.Failure) {
 	switch {
-	case isRefusedCommit && lock.isEnded:
+	case isCommit && failure != nil && lock.isEnded:
 		ls.releaseShards(lock, nil)
-	case isRefusedCommit && !lock.outlivesRefusal:
+	case isCommit && lock.outlivesPrepares && failure.NeedsValidation():
+	case isCommit:
 		ls.endLock(lock, nil)
 	default:
 		ls.renewLock(lock, lock.lease)
 	}
 }
 
-// endCommittedLock ends and returns the lock that commit is made under, or returns nil.
+// endRefusedLock ends the lock of commit, which gets no Prepare, as its Prepares would have.
+func (ls *lockService) endRefusedLock(commit *wire.Commit) {
+	if !commit.KeepsAdvisoryLock {
+		ls.endLock(ls.findGrantedLock(commit.Transaction), nil)
+	}
+}
+
+// endCommittedLock returns the lock that commit is made under, or nil. It ends that lock, unless commit keeps it.
 func (ls *lockService) endCommittedLock(commit *wire.Commit) *advisoryLock {
 	lock := ls.findGrantedLock(commit.Transaction)
 	if commit.HasAdvisoryLock, commit.LockPriority = lock != nil, 0; lock != nil {
 		commit.LockPriority = lock.priority
 	}
+	commit.KeepsAdvisoryLock = commit.KeepsAdvisoryLock && lock != nil
 	if lock != nil || commit.ContendedKey != "" {
 		commit.Priority = wire.NewQueuePriority(ls.process.GetClusterTime())
 	}
 	if lock != nil && !lock.queue.statistics.hasBacklog(ls.process.Now) {
 		commit.IsDirect = false // so that this server and the coordinator keep pacing their flushes
 	}
-	ls.endLock(lock, commit.Parts)
+	if !commit.KeepsAdvisoryLock {
+		ls.endLock(lock, commit.Parts)
+	}
 	return lock
 }
 

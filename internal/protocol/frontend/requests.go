@@ -200,7 +200,7 @@ var saturatedFailure = &wire.Failure{
 func (h *Frontend) finish(op *operation, response *wire.Response) {
 	h.operations.retire(op)
 	if h.commits.releaseMoveLocks(op.moveLocks, nil); op.lock != nil {
-		h.locks.finishLockedRequest(op.lock, op.isCommit && response.Failure != nil)
+		h.locks.finishLockedRequest(op.lock, op.isCommit, response.Failure)
 	}
 	if op.moves != nil {
 		h.finishMoves(op.moves, response.Failure)

@@ -2,6 +2,7 @@ package participant
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -96,7 +97,7 @@ func (al *advisoryLocker) evaluateLock(r *request) {
 		if !al.acquireLock(r) {
 			return
 		}
-		if blocker := findUnreadableWriter(r.lockOwner.Entries, message); blocker != nil {
+		if blocker := findUnreadableWriter(r); blocker != nil {
 			al.requests.waitFor(r, blocker)
 			return
 		}
@@ -148,18 +149,23 @@ func collectCounters(part *wire.Part) (counters *readset.Set) {
 	return counters
 }
 
-// findUnreadableWriter returns a Prepare that changes one of the bodies that lock reads, and whose result is not known yet, or
-// that waits to write any of objects. Blind writes would otherwise queue as Prepares, where they form no batches.
-func findUnreadableWriter(objects []*object, lock *wire.ShardLock) *lockOwner {
+// findUnreadableWriter returns a Prepare that changes one of the bodies that the lock request r reads, and whose result is not known yet, or
+// that waits to write any of its objects. Blind writes would otherwise queue as Prepares, where they form no batches.
+// Nothing keeps new writers from an object that the lock does not cover, so r waits only for those that arrived before it.
+func findUnreadableWriter(r *request) *lockOwner {
+	lock := r.message.Lock
 	reads := lock.Part.GetReads()
-	for i, o := range objects {
+	for i, o := range r.lockOwner.Entries {
 		if i < len(reads) && reads[i].Counter != "" || isOmittedFromLock(lock, o) {
 			continue
 		}
-		if queued := o.FindQueuedWriter(""); queued != nil {
+		isAhead := func(writer *lockOwner) bool {
+			return writer.Sequence < r.lockOwner.Sequence || lock.SharesReads || i >= len(reads) || slices.Contains(lock.Keys, o.Key)
+		}
+		if queued := o.FindQueuedWriter(""); queued != nil && isAhead(queued) {
 			return queued
 		}
-		if last, _ := o.FindLastWrite(); i < len(reads) && last != nil && !hasPreparedWrite(o) {
+		if last, _ := o.FindLastWrite(); i < len(reads) && last != nil && !hasPreparedWrite(o) && isAhead(last.Owner) {
 			return last.Owner
 		}
 	}
@@ -260,7 +266,7 @@ func (al *advisoryLocker) admitWriter(r *request) bool {
 	writer := advisory.Writer[*request]{
 		Owner: getAdvisoryOwner(r.lockOwner), Part: r.prepare.Part, Waiter: r, HasLock: r.prepare.HasAdvisoryLock,
 		HasOtherShards: len(r.prepare.Participants) > 1, AttemptTime: r.prepare.AttemptTime,
-		ClusterTime: al.executor.Process.GetClusterTime(), LockPriority: r.prepare.LockPriority,
+		ClusterTime: al.executor.Process.GetClusterTime(), LockPriority: r.prepare.LockPriority, KeepsLock: r.prepare.KeepsAdvisoryLock,
 	}
 	status, lockedKeys := al.advisoryLocks.AdmitWriter(writer, al.executor.Process.Now)
 	if status == advisory.Refused {

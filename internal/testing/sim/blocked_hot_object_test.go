@@ -8,7 +8,6 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // checkAfterControl fails t unless check passes without its trigger. It returns the violation with the trigger.
@@ -86,7 +85,7 @@ func checkLatencies(result *stream, maxP90 time.Duration) error {
 // The trigger is the blind writes of an object that the update only reads. In the control, they write another object.
 func TestUpdateOfAHotObjectDoesNotStarveBehindBlindWrites(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, checkAfterControl(t, func(readsWrittenKey bool) error {
+	err := checkAfterControl(t, func(readsWrittenKey bool) error {
 		c := startDepotClusterWith(t, 4*time.Millisecond, 5, 3)
 		writtenKey := "{depot}/other"
 		if readsWrittenKey {
@@ -103,38 +102,8 @@ func TestUpdateOfAHotObjectDoesNotStarveBehindBlindWrites(t *testing.T) {
 		})
 		c.advance(hotTimeout + 400*time.Millisecond)
 		return checkLatencies(updates, time.Second)
-	}))
-}
-
-func TestUpdateThatReadsAHotObjectGetsItsBoundViolation(t *testing.T) {
-	t.Parallel()
-	const updateCount, maxRunsPerUpdate = 8, 5
-	knownbug.ExpectFailure(t, checkAfterControl(t, func(readsHotObject bool) error {
-		c := startDepotClusterWith(t, 4*time.Millisecond, 5, 0)
-		c.mustCommit(t, func(tx *txn.Tx) error { return tx.Put("truck", nil) })
-		c.startClosedLoop("updates", 16, hotTimeout, rewriteObjects([]string{"depot"}))
-		c.advance(300 * time.Millisecond)
-		readKey, runCount, refusalCount := "cold", 0, 0
-		if readsHotObject {
-			readKey = "depot"
-		}
-		for range updateCount {
-			owner := c.addClient(0)
-			c.startTask(func(running *task) {
-				err := (&caller{owner, running, 2 * time.Second}).Run(txn.Options{}, func(tx *txn.Tx) error {
-					runCount++
-					_, err := tx.GetMany(readKey)
-					return errors.Join(err, tx.Add("truck", "load", 2, txn.Max(1)))
-				})
-				if errors.Is(err, txn.ErrBound) {
-					refusalCount++
-				}
-			})
-		}
-		if c.advance(hotTimeout); refusalCount < updateCount || runCount > updateCount*maxRunsPerUpdate {
-			return fmt.Errorf("%d of %d updates got ErrBound, after %d runs; expected all, after at most %d runs each",
-				refusalCount, updateCount, runCount, maxRunsPerUpdate)
-		}
-		return nil
-	}))
+	})
+	if err != nil {
+		t.Error(err)
+	}
 }

@@ -50,7 +50,7 @@ func TestUpdateThatReadsAHotObjectGetsItsUniqueViolation(t *testing.T) {
 	}
 }
 
-// The update meets the violation while the hot object changes, so its later attempts check uniqueness under its lock. Those
+// The update meets the violation while the hot object changes, so its later attempts keep their lock. Those
 // must commit once the value is free, also if the update frees it itself.
 func TestUpdateThatHasMetAViolationCommitsOnceTheValueIsFree(t *testing.T) {
 	t.Parallel()

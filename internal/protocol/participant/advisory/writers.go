@@ -13,6 +13,8 @@ type Writer[W any] struct {
 	Part *wire.Part
 	// HasLock is set if the attempt has run under an advisory lock, on any shard.
 	HasLock bool
+	// KeepsLock is set if its owner ends that lock, and not the admission of the writer.
+	KeepsLock bool
 	// LockPriority is the priority of that lock, or 0.
 	LockPriority uint64
 	// HasOtherShards is set if the attempt may have voted elsewhere, since the cluster time AttemptTime.
@@ -26,7 +28,7 @@ type Writer[W any] struct {
 
 // AdmitWriter decides whether writer may enter the lock table. It is Refused if other transactions have
 // locked lockedKeys, and Waiting while one shares an item that it changes. It is also Refused if that wait could
-// deadlock. The locks of its own transaction end, except that a waiting writer keeps the exclusive ones.
+// deadlock. The locks of its own transaction end, unless writer.KeepsLock. A waiting writer keeps the exclusive ones.
 func (t *Table[W]) AdmitWriter(writer Writer[W], now time.Duration) (status Status, lockedKeys []string) {
 	if t.IsEmpty() {
 		return Granted, nil
@@ -51,8 +53,14 @@ func (t *Table[W]) AdmitWriter(writer Writer[W], now time.Duration) (status Stat
 		return Waiting, nil
 	}
 	t.RemoveWriter(writer.Waiter, now)
-	t.Release(writer.Transaction, now)
+	t.releaseLocksOf(writer, now)
 	return status, lockedKeys
+}
+
+func (t *Table[W]) releaseLocksOf(writer Writer[W], now time.Duration) {
+	if !writer.KeepsLock {
+		t.Release(writer.Transaction, now)
+	}
 }
 
 // A move preempts the lock of a wide, slow or starving transaction only if it is older by preemptionAge.
@@ -141,9 +149,9 @@ func (t *Table[W]) RemoveWriter(waiter W, now time.Duration) {
 	if index < 0 {
 		return
 	}
-	transaction := t.writers[index].Transaction
+	writer := t.writers[index]
 	t.writers = slices.Delete(t.writers, index, index+1)
-	t.Release(transaction, now)
+	t.releaseLocksOf(writer, now)
 	for _, lock := range t.shared {
 		if !lock.isGranted {
 			t.wake(lock.Waiter)
