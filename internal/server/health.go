@@ -120,6 +120,9 @@ func describeMissingVotes(layout *wire.Layout, status *wire.NodeStatus) string {
 
 // describeUnfinishedCatchUp also requires the deployed functions, so that a rolling restart leaves servers to run them.
 func (s *Server) describeUnfinishedCatchUp(layout *wire.Layout, status *wire.NodeStatus) string {
+	if err := s.checkCertificate(); err != nil {
+		return "the server's certificate is invalid: " + err.Error()
+	}
 	if status.GetDiskStallTime() != 0 {
 		return "the server's disk has stalled, so it acknowledges no commit in time"
 	}

@@ -162,6 +162,7 @@ func (i *instance) startSync() {
 
 func (i *instance) runTick() {
 	i.checkFunctionHealth()
+	i.checkCertificateHealth()
 	i.node.SetWallTime(time.Now())
 	i.node.SetReadDelay(i.store.MeasureReadDelay(i.getMonotonicTime()))
 	i.node.Tick()

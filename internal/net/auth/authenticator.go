@@ -98,6 +98,21 @@ func (a *Authenticator) GetCertificateExpiry() time.Time {
 	return slices.MinFunc([]time.Time{state.certificate.Leaf.NotAfter, state.httpCertificate.Leaf.NotAfter}, time.Time.Compare)
 }
 
+// CheckCertificate returns an error unless the server's certificate is unexpired, and names the host of one of addresses.
+func (a *Authenticator) CheckCertificate(addresses []string) (err error) {
+	leaf := a.state.Load().certificate.Leaf
+	if time.Now().After(leaf.NotAfter) {
+		return fmt.Errorf("%s expired at %s", a.files.Certificate, leaf.NotAfter.UTC().Format(time.RFC3339))
+	}
+	for _, address := range addresses {
+		host, _, _ := net.SplitHostPort(address) // an empty host matches no certificate
+		if err = leaf.VerifyHostname(host); err == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("%s does not name the server's host: %w", a.files.Certificate, err)
+}
+
 // IsHTTPHostValid reports whether a client that dials host accepts the certificate of the HTTP port, if there is one.
 func (a *Authenticator) IsHTTPHostValid(host string) bool {
 	return a == nil || a.state.Load().httpCertificate.Leaf.VerifyHostname(host) == nil

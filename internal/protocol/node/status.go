@@ -29,6 +29,7 @@ type fitness struct {
 	readDelay           time.Duration
 	storageFullSince    time.Duration // 0 while the storage takes writes
 	logProgress         logProgress
+	certificate         certificateState
 }
 
 // SetReadDelay reports how long the oldest running read of the Store's disk has taken.
@@ -114,7 +115,7 @@ func (n *Node) checkHealth() {
 	}
 	n.process.Scheduler.SetNeedsRepair(isCatchingUp || n.hasLaggingVoter())
 
-	isDegraded := n.isDegradedByRequest || n.health.IsDegraded() || n.links.IsStarved()
+	isDegraded := n.checkCertificate() || n.isDegradedByRequest || n.health.IsDegraded() || n.links.IsStarved()
 	if isDegraded != n.links.IsDegraded(n.process.Server) {
 		n.links.SetDegraded(isDegraded)
 		n.pingAllServers()
@@ -155,7 +156,7 @@ func (n *Node) CaptureStatus() *wire.NodeStatus {
 	if n.hasLaggingVoter() {
 		status.Ready, status.Gauges[LaggingVoterGauge] = false, 1
 	}
-	if status.Gauges[wire.DiskStallGauge] = n.computeDiskStallTime(); status.GetDiskStallTime() != 0 {
+	if status.Gauges[wire.DiskStallGauge] = n.computeDiskStallTime(); status.GetDiskStallTime() != 0 || n.HasInvalidCertificate() {
 		status.Ready = false
 	}
 	for number, data := range n.replicas {
