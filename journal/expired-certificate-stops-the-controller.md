@@ -1,14 +1,29 @@
-# One expired certificate stops replacements and drains (open)
+# One expired certificate stopped replacements and drains
 
 **Found by** a model-run test of a new user's first week.
 
-**Shows as** a drain that hangs, and a dead server that is not replaced, while the certificate of the leader of shard 0 is expired. Its `/healthz`
-succeeds, and `status` calls it down.
+**Showed as** a drain that hung, and a dead server that was not replaced, while the certificate of the leader of shard 0 was expired. Its `/healthz`
+succeeded, and `status` called it down. A renewed certificate without the server's host had the same effect.
 
-**Cause.** Links between servers outlast an expiry on purpose, so the server keeps leading. But its controller commits a layout through new
-connections, which all fail, and only retries.
+**Cause.** Links between servers outlast an expiry on purpose, so the server kept leading. But its controller polls and commits through new
+connections, which all failed, and it only retried.
 
-**Next idea,** not attempted: such a server gives up its leadership and fails `/healthz`, unless the others' certificates have expired too, which is
-likely if they were issued together. Or the controller uses the existing links.
+**Fix.** Each tick checks the server's certificate for its expiry and its host. With an invalid one the server logs the cause, is not ready, and is
+degraded, so it hands over its shards and the controller. `status` recognizes the failed verification, and asks for a renewal.
 
-**Test.** `TestServerWithAnExpiredCertificateIsNotReady` shows only the health check. A test of the drain would pass after any election.
+Certificates that were issued together expire together. So only the first F degraded servers hand over, and they decide 50 ms apart in the order of their IDs.
+Slow servers can use up that number, so the leader of shard 0 also hands over while fewer than F of that shard's replicas are degraded.
+
+| rejected without a trial | why |
+|---|---|
+| The controller commits through the in-process session | Its polls need connections too, so it would find all other servers down. |
+| The server hands over only shard 0 | The next controller cannot poll it, so the shards that it leads seem to have no leader, and no drain ends. |
+| Every server with an invalid certificate is degraded | The last certificate to expire would get all shards of its replica sets. |
+| The server exits | An expiry of all certificates would stop a cluster whose clients are still connected. |
+
+**Limit.** With more than F invalid certificates, the others keep their shards, and a drain waits for the renewal. Each of them fails `/healthz`.
+
+**Tests.** `TestServerWithAnExpiredCertificateIsNotReady` and `TestServerWhoseCertificateLacksItsHostIsNotReady` on real processes;
+`TestAtMostFServersWithInvalidCertificatesGiveUpLeadership` and `TestControllerLeavesAnInvalidCertificateBesideOtherDegradedServers` in the simulator.
+
+**Cost.** With TLS, one comparison of a time and of a host name per tick. The commit path is unchanged.

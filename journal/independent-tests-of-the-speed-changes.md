@@ -47,7 +47,7 @@ short timeouts evicted waiters with long ones, and later [got their pool refused
 ## Leadership and locks
 
 Another found no violation under about 60 faults, with several or all servers stalled, a drain, preferred zones and an upgrade from 65449ab. It found that [leaders stayed uneven](load-stays-on-few-servers.md), which is fixed, and three
-regressions of the [shared lock queue](several-hot-objects.md), which was removed. Its scripts passed 4 of 4 runs after that removal, which may not have produced a pending batch. A starved server keeps its sessions while all others are on probation.
+regressions of the [shared lock queue](several-hot-objects.md), which was removed. Its scripts passed 4 of 4 runs after that removal, which may not have produced a pending batch. A starved server [kept its sessions](starved-server-kept-its-sessions.md) while all others were on probation.
 
 ## The last changes
 

@@ -14,7 +14,6 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/net/auth"
 	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 func TestContinuousBackupFollowsANewAuthority(t *testing.T) {
@@ -76,7 +75,7 @@ func TestFollowerReadsItsCertificateForEachConnection(t *testing.T) {
 
 // Such a server opens no connection, so its controller changes no layout. Its HTTP port has another certificate here.
 func TestServerWithAnExpiredCertificateIsNotReady(t *testing.T) {
-	const lifetime, reactionTime = 8 * time.Second, 3 * time.Second
+	const lifetime = 8 * time.Second
 	c := startSecuredCluster(t)
 	requireNoError(t, os.Remove(c.issuer.GetServerPath("s1")))
 	requireNoError(t, c.issuer.IssueServer("s1", []string{"127.0.0.1"}, lifetime))
@@ -91,12 +90,34 @@ func TestServerWithAnExpiredCertificateIsNotReady(t *testing.T) {
 		}
 		return nil
 	})
-	time.Sleep(reactionTime)
-	var violation error
-	for deadline := time.Now().Add(stepTimeout); violation == nil && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-		if c.checkResponse(t, 0, "/healthz", "", "200 OK") == nil {
-			violation = fmt.Errorf("/healthz succeeds %v after the expiry of the server's certificate", reactionTime)
-		}
+	if c.checkResponse(t, 0, "/healthz", "", "200 OK") == nil {
+		t.Error("/healthz succeeds after the expiry of the server's certificate")
 	}
-	knownbug.ExpectFailure(t, violation)
+	c.waitForResponse(t, 0, "/healthz", "", "certificate is invalid")
+	expectLeadershipToLeaveFirstServer(t, c)
+	requireNoError(t, os.Remove(c.issuer.GetServerPath("s1")))
+	requireNoError(t, c.issuer.IssueServer("s1", []string{"127.0.0.1"}, time.Hour))
+	c.waitUntilHealthy(t)
+}
+
+func TestServerWhoseCertificateLacksItsHostIsNotReady(t *testing.T) {
+	c := startSecuredCluster(t)
+	requireNoError(t, os.Remove(c.issuer.GetServerPath("s1")))
+	requireNoError(t, c.issuer.IssueServer("s1", []string{"other.example"}, time.Hour))
+	c.waitForResponse(t, 0, "/healthz", "", "does not name the server's host")
+	expectLeadershipToLeaveFirstServer(t, c)
+}
+
+// expectLeadershipToLeaveFirstServer waits until the other servers lead all shards, and status blames the certificate.
+func expectLeadershipToLeaveFirstServer(t *testing.T, c *securedCluster) {
+	t.Helper()
+	waitUntil(t, func() error {
+		stdout, _, _ := runCommand(t, c.addCredentials("status", "--json", "--address", c.servers[1].address)...)
+		summary := gjson.Get(stdout, "summary")
+		if summary.Get("state").Str != "1 of 3 servers is without a valid certificate (s1), and every shard serves." ||
+			summary.Get("action").Str != "Renew the certificate of s1." {
+			return fmt.Errorf("the summary is %s", summary)
+		}
+		return nil
+	})
 }

@@ -45,6 +45,15 @@ func (s Shard) IsHolder(server uint32) bool {
 		!slices.ContainsFunc(s.Newest.GetConfiguration().GetOutgoing(), isLogLost)
 }
 
+// HasLostMajority reports whether the shard has no leader, and a majority of its voters is known to lack its log. The
+// remaining replicas may then lack chosen entries.
+func (s Shard) HasLostMajority() bool {
+	return s.Leader == 0 && (s.HasDesiredVoters() || s.IsConfigurationKnown()) && slices.ContainsFunc(s.ListNewestSides(), func(servers []uint32) bool {
+		mayHaveLog := func(server uint32) bool { return s.IsHolder(server) || s.IsSilent(server) }
+		return 2*len(slices.DeleteFunc(slices.Clone(servers), mayHaveLog)) > len(servers)
+	})
+}
+
 // HasCurrentUndamagedCopy reports whether one of servers is a holder that can read all the shard's items, and needs no
 // checkpoint. A damaged replica cannot send one.
 func (s Shard) HasCurrentUndamagedCopy(servers []uint32) bool {

@@ -71,6 +71,23 @@ func (s Shard) countRelayedLinks(server uint32, others []uint32) (count int) {
 	return count
 }
 
+// IsServing reports whether s has a leader that can choose entries. A voter counts unless the leader or the voter itself
+// reports that it acknowledges none, because a server that the caller cannot reach may still do so.
+func (s Shard) IsServing() bool {
+	hasMajority := func(voters []*wire.Voter) bool {
+		absentCount := 0
+		for _, voter := range voters {
+			if slices.Contains(s.statuses[s.Leader].SuspectedServers, voter.Server) || slices.Contains(s.Latest.LaggingVoters, voter.Server) ||
+				s.statuses[voter.Server].GetDiskStallTime() != 0 {
+				absentCount++
+			}
+		}
+		return absentCount == 0 || 2*absentCount < len(voters)
+	}
+	configuration := s.Latest.GetConfiguration()
+	return s.Leader != 0 && hasMajority(configuration.GetVoters()) && hasMajority(configuration.GetOutgoing())
+}
+
 // IsElecting reports whether s has no leader, although a majority of its voters run and reach each other. That is the
 // state during a handover, and just after a leader has failed.
 func (s Shard) IsElecting() bool {

@@ -2,6 +2,8 @@ package status
 
 import (
 	"cmp"
+	"crypto/tls"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -17,7 +19,7 @@ type ServerState string
 // The server states.
 const (
 	ServerReady       ServerState = "ready"       // votes in all its shards, and each has a leader
-	ServerWaiting     ServerState = "waiting"     // is healthy, but some of its shards have no leader
+	ServerWaiting     ServerState = "waiting"     // is healthy, but some of its shards lack a leader or change their voters
 	ServerRecovering  ServerState = "recovering"  // answers, but does not vote in all its shards
 	ServerStalled     ServerState = "stalled"     // answers, but its disk delays every acknowledgement for seconds
 	ServerPartitioned ServerState = "partitioned" // answers, but the leaders of its shards cannot reach it
@@ -27,34 +29,37 @@ const (
 
 // Report is the state of a cluster. It is the output of `qgraph status --json`.
 type Report struct {
-	ClusterID      string            `json:"cluster_id"`
-	LayoutVersion  uint64            `json:"layout_version"`
-	ClusterVersion uint32            `json:"cluster_version"`
-	Restoring      bool              `json:"restoring"`         // a restore is unfinished, so applications are refused
-	CopyOf         string            `json:"copy_of,omitempty"` // the ID of the cluster whose backup was restored, until a promotion
-	Role           ClusterRole       `json:"role"`
-	FaultTolerance uint32            `json:"fault_tolerance"`
-	PreferredZones []string          `json:"preferred_zones,omitempty"`
-	Ready          bool              `json:"ready"` // every shard has a leader and every server is ready
-	Summary        Summary           `json:"summary"`
-	Servers        []Server          `json:"servers"`
-	Shards         Shards            `json:"shards"`
-	Tolerance      Tolerance         `json:"tolerance"`
-	Pending        Pending           `json:"pending"`
-	Rebalancing    Rebalancing       `json:"rebalancing"`
-	Placement      Placement         `json:"placement"`
-	Loads          []PrincipalLoad   `json:"load_by_principal"`
-	Changes        *Changes          `json:"changes"`        // nil unless the change feed is enabled
-	IndexWarnings  map[string]string `json:"index_warnings"` // by the name of the index
-	HotKeys        []string          `json:"hot_keys"`
-	Conflicts      []Conflict        `json:"conflicts"`
-	Refusals       Refusals          `json:"refusals"`
+	ClusterID      string      `json:"cluster_id"`
+	LayoutVersion  uint64      `json:"layout_version"`
+	ClusterVersion uint32      `json:"cluster_version"`
+	Restoring      bool        `json:"restoring"`         // a restore is unfinished, so applications are refused
+	CopyOf         string      `json:"copy_of,omitempty"` // the ID of the cluster whose backup was restored, until a promotion
+	Role           ClusterRole `json:"role"`
+	FaultTolerance uint32      `json:"fault_tolerance"`
+	PreferredZones []string    `json:"preferred_zones,omitempty"`
+	Ready          bool        `json:"ready"` // every shard has a leader and every server is ready
+	Summary        Summary     `json:"summary"`
+	Servers        []Server    `json:"servers"`
+	// Split has the servers of each part of the network, if several parts have shards that serve.
+	Split         [][]string        `json:"split,omitempty"`
+	Shards        Shards            `json:"shards"`
+	Tolerance     Tolerance         `json:"tolerance"`
+	Pending       Pending           `json:"pending"`
+	Rebalancing   Rebalancing       `json:"rebalancing"`
+	Placement     Placement         `json:"placement"`
+	Loads         []PrincipalLoad   `json:"load_by_principal"`
+	Changes       *Changes          `json:"changes"`        // nil unless the change feed is enabled
+	IndexWarnings map[string]string `json:"index_warnings"` // by the name of the index
+	HotKeys       []string          `json:"hot_keys"`
+	Conflicts     []Conflict        `json:"conflicts"`
+	Refusals      Refusals          `json:"refusals"`
 	// LatencyBoundsMs holds the upper bound of each histogram bucket.
 	LatencyBoundsMs []float64 `json:"latency_bounds_ms"`
 
-	layout      *wire.Layout
-	shards      []shardview.Shard
-	partitioned map[uint32]bool // by server ID
+	layout                *wire.Layout
+	shards                []shardview.Shard
+	partitioned           map[uint32]bool // by server ID
+	hasInvalidCertificate map[uint32]bool // likewise
 }
 
 // Server is one server's row of a Report.
@@ -95,7 +100,7 @@ type PendingAttempt struct {
 	ID           string   `json:"id"`
 	AgeMs        uint64   `json:"age_ms"`
 	Participants []uint32 `json:"participants"`
-	BlockedBy    []uint32 `json:"blocked_by"` // the participants that have no leader
+	BlockedBy    []uint32 `json:"blocked_by"` // the participants that are unavailable
 }
 
 const maxPendingSample = 100
@@ -121,14 +126,20 @@ func Aggregate(layout *wire.Layout, answers map[uint32]Answer) *Report {
 	}
 	statuses := shardview.Statuses{}
 	var deferred []uint32
+	report.hasInvalidCertificate = map[uint32]bool{}
 	for id, answer := range answers {
 		statuses[id] = answer.Status
+		_, report.hasInvalidCertificate[id] = errors.AsType[*tls.CertificateVerificationError](answer.Err)
 		deferred = append(deferred, answer.DeferredForgets...)
 	}
 	report.layout, report.shards = layout, shardview.Collect(layout, statuses)
 	report.partitioned = shardview.FindPartitionedServers(report.shards)
+	for _, part := range shardview.FindSplit(report.shards) {
+		report.Split = append(report.Split, getServerNames(layout, part))
+	}
 	for _, info := range layout.Servers {
-		server := describeServer(layout, info, answers[info.Id], report.partitioned[info.Id])
+		isPartitioned := report.partitioned[info.Id] && !answers[info.Id].Status.IsConnecting()
+		server := describeServer(layout, info, answers[info.Id], isPartitioned)
 		if server.State == ServerReady && report.lacksReplica(answers[info.Id].Status) {
 			server.State = ServerRecovering
 		} else if server.State == ServerRecovering && report.isWaiting(answers[info.Id].Status) {
@@ -165,15 +176,24 @@ func (r *Report) lacksReplica(status *wire.NodeStatus) bool {
 	})
 }
 
-// isWaiting reports whether a server votes in all its shards, and some of them have no leader.
-func (r *Report) isWaiting(status *wire.NodeStatus) (hasLeaderlessShard bool) {
-	for _, replica := range status.Replicas {
-		if !replica.IsVoter {
+// isWaiting reports whether a server votes in all its shards, and some of them lack a leader or replace another voter.
+func (r *Report) isWaiting(status *wire.NodeStatus) (hasUnsettledShard bool) {
+	isSelf := func(voter *wire.Voter) bool {
+		return voter.Server == status.Server && voter.Incarnation == status.Incarnation
+	}
+	for _, shard := range r.shards {
+		if !slices.Contains(shard.Desired, status.Server) {
+			continue
+		}
+		replica := shard.FindReplica(status.Server)
+		voters, outgoing := replica.GetConfiguration().GetVoters(), replica.GetConfiguration().GetOutgoing()
+		isInChange := slices.ContainsFunc(voters, isSelf) && (slices.ContainsFunc(outgoing, isSelf) || len(outgoing) == 0 && !replica.ConfigurationChosen)
+		if !replica.GetIsVoter() && !isInChange {
 			return false
 		}
-		hasLeaderlessShard = hasLeaderlessShard || int(replica.Shard) < len(r.shards) && r.shards[replica.Shard].Leader == 0
+		hasUnsettledShard = hasUnsettledShard || !replica.IsVoter || replica.Leader == 0 || shard.Leader == 0
 	}
-	return hasLeaderlessShard
+	return hasUnsettledShard
 }
 
 // CheckReady returns nil if every shard has a leader and every server that is not forgotten is
@@ -186,7 +206,7 @@ func (r *Report) CheckReady() error {
 		}
 	}
 	if r.Shards.Unavailable > 0 {
-		missing = append(missing, fmt.Sprintf("%d of %d shards have no leader", r.Shards.Unavailable, r.Shards.Total))
+		missing = append(missing, fmt.Sprintf("%d of %d shards have no leader or no quorum", r.Shards.Unavailable, r.Shards.Total))
 	}
 	if len(missing) > 0 {
 		return fmt.Errorf("the cluster is not ready: %s", strings.Join(missing, ", "))
@@ -257,7 +277,7 @@ func summarizePending(answers map[uint32]Answer, shards []shardview.Shard) Pendi
 	}
 	for id, attempt := range oldest {
 		blockedBy := slices.DeleteFunc(append([]uint32{}, attempt.Participants...), func(shard uint32) bool {
-			return int(shard) >= len(shards) || shards[shard].Leader != 0
+			return int(shard) >= len(shards) || shards[shard].IsServing()
 		})
 		id.Nonce = nonces[id]
 		pending.Attempts = append(pending.Attempts, PendingAttempt{id.String(), attempt.AgeMs, attempt.Participants, blockedBy})

@@ -17,10 +17,13 @@ type ShardState string
 // The shard states.
 const (
 	ShardDegraded    ShardState = "degraded"    // serves, but lacks a voter
-	ShardUnavailable ShardState = "unavailable" // has no leader
+	ShardUnavailable ShardState = "unavailable" // has no leader, or its leader has no quorum
 )
 
-const stalledDiskRemedy = "Repair or replace the disk of %s."
+const (
+	stalledDiskRemedy = "Repair or replace the disk of %s."
+	certificateRemedy = "Renew the certificate of %s."
+)
 
 // Shards counts the shards in each state.
 type Shards struct {
@@ -40,7 +43,8 @@ type Problem struct {
 	Remedy     string     `json:"remedy"`
 	IsElecting bool       `json:"is_electing"`
 
-	isUnreadable bool // every replica is damaged
+	isUnreadable    bool // every replica is damaged
+	hasLostMajority bool // see shardview.Shard.HasLostMajority
 }
 
 // missingVoter is a server that a shard lacks, and why.
@@ -53,7 +57,10 @@ type missingVoter struct {
 func findMissingVoters(layout *wire.Layout, shard shardview.Shard, answers map[uint32]Answer) (missing []missingVoter) {
 	if shard.Leader != 0 {
 		for _, voter := range shard.ListVoters() {
-			if state := shard.GetVoterState(voter); state != shardview.Working {
+			state := shard.GetVoterState(voter)
+			if state == shardview.Partitioned {
+				missing = append(missing, explainMissingLink(shard.Leader, voter.Server, answers))
+			} else if state != shardview.Working {
 				missing = append(missing, missingVoter{voter.Server, state})
 			}
 		}
@@ -85,12 +92,26 @@ func findAwaitedVoters(shard shardview.Shard, answers map[uint32]Answer) (awaite
 			awaited = append(awaited, missingVoter{server, shardview.Down})
 		}
 	}
-	for _, replica := range shard.Replicas {
+	for index, replica := range shard.Replicas {
 		for _, server := range replica.WaitingFor {
-			awaited = append(awaited, missingVoter{server, shardview.Partitioned})
+			if answers[server].Status != nil {
+				awaited = append(awaited, explainMissingLink(shard.Holders[index], server, answers))
+			} else {
+				awaited = append(awaited, missingVoter{server, shardview.Down})
+			}
 		}
 	}
 	return awaited
+}
+
+// explainMissingLink blames the network for the missing link between observer and voter, unless one has only just started.
+func explainMissingLink(observer, voter uint32, answers map[uint32]Answer) missingVoter {
+	for _, server := range []uint32{voter, observer} {
+		if answers[server].Status.IsConnecting() {
+			return missingVoter{server, shardview.CatchingUp}
+		}
+	}
+	return missingVoter{voter, shardview.Partitioned}
 }
 
 func (r *Report) summarizeShards(answers map[uint32]Answer) Shards {
@@ -99,7 +120,7 @@ func (r *Report) summarizeShards(answers map[uint32]Answer) Shards {
 	for number, shard := range r.shards {
 		missing, state := findMissingVoters(r.layout, shard, answers), ShardDegraded
 		switch {
-		case shard.Leader == 0:
+		case !shard.IsServing():
 			shards.Unavailable++
 			state = ShardUnavailable
 			if shard.IsElecting() {
@@ -111,16 +132,17 @@ func (r *Report) summarizeShards(answers map[uint32]Answer) Shards {
 			shards.Healthy++
 			continue
 		}
-		hasLostData := r.hasLostData(shard)
-		key := fmt.Sprint(state, missing, shard.IsElecting(), hasLostData)
+		hasLostMajority := shard.HasLostMajority()
+		key := fmt.Sprint(state, missing, shard.IsElecting(), hasLostMajority)
 		if _, found := problemIndexes[key]; !found {
 			problemIndexes[key] = len(shards.Problems)
 			shards.Problems = append(shards.Problems, Problem{
-				State:        state,
-				WaitingFor:   r.filterNames(missing, func(missingVoter) bool { return true }),
-				Remedy:       r.describeRemedy(missing, hasLostData),
-				IsElecting:   shard.IsElecting(),
-				isUnreadable: r.isEveryCopyDamaged(missing),
+				State:           state,
+				WaitingFor:      r.filterNames(missing, func(missingVoter) bool { return true }),
+				Remedy:          r.describeRemedy(missing, hasLostMajority),
+				hasLostMajority: hasLostMajority,
+				IsElecting:      shard.IsElecting(),
+				isUnreadable:    r.isEveryCopyDamaged(missing),
 			})
 		}
 		problem := &shards.Problems[problemIndexes[key]]
@@ -148,14 +170,8 @@ func (r *Report) isEveryCopyDamaged(missing []missingVoter) bool {
 	return len(r.filterNames(missing, isDamaged)) > 2*int(r.FaultTolerance)
 }
 
-// hasLostData reports whether shard has no leader, and at most F of its replicas have started with its log.
-func (r *Report) hasLostData(shard shardview.Shard) bool {
-	hasNoLog := func(replica *wire.ReplicaStatus) bool { return replica.CountsAsEmpty }
-	return shard.Leader == 0 && len(slices.DeleteFunc(slices.Clone(shard.Replicas), hasNoLog)) <= int(r.FaultTolerance)
-}
-
 // describeRemedy has a sentence for each reason for which a shard lacks voters.
-func (r *Report) describeRemedy(missing []missingVoter, hasLostData bool) string {
+func (r *Report) describeRemedy(missing []missingVoter, hasLostMajority bool) string {
 	var sentences []string
 	addSentence := func(isSelected func(missingVoter) bool, format string) {
 		if names := r.filterNames(missing, isSelected); len(names) > 0 {
@@ -166,7 +182,10 @@ func (r *Report) describeRemedy(missing []missingVoter, hasLostData bool) string
 	hasState := func(state shardview.VoterState) func(missingVoter) bool {
 		return func(voter missingVoter) bool { return voter.state == state && !isForgotten(voter) }
 	}
-	addSentence(hasState(shardview.Down), "Start or reconnect %s.")
+	hasInvalidCertificate := func(voter missingVoter) bool { return r.hasInvalidCertificate[voter.server] }
+	isDown := hasState(shardview.Down)
+	addSentence(func(voter missingVoter) bool { return isDown(voter) && !hasInvalidCertificate(voter) }, "Start or reconnect %s.")
+	addSentence(hasInvalidCertificate, certificateRemedy)
 	addSentence(hasState(shardview.Partitioned),
 		"Check the network between the replicas: %s cannot be reached from all of them.")
 	addSentence(hasState(shardview.Stalled), stalledDiskRemedy)
@@ -182,12 +201,12 @@ func (r *Report) describeRemedy(missing []missingVoter, hasLostData bool) string
 	} else {
 		addSentence(isForgotten, "Run "+cmdline.FormatInline("cluster wait")+" to follow the replacement of %s.")
 	}
-	switch {
-	case len(sentences) > 0:
-		return strings.Join(sentences, " ")
-	case hasLostData:
-		return fmt.Sprintf("More than %d replicas have started without their data. If no leader is elected, restore a backup.", r.FaultTolerance)
-	default:
-		return "Wait for the election."
+	if hasLostMajority {
+		sentences = append(sentences, r.describeLostMajority())
 	}
+	return cmp.Or(strings.Join(sentences, " "), "Wait for the election.")
+}
+
+func (r *Report) describeLostMajority() string {
+	return fmt.Sprintf("More than %d replicas have started without their data. If no leader is elected, restore a backup.", r.FaultTolerance)
 }

@@ -41,12 +41,12 @@ func (s Summary) FormatLine() string {
 
 func (r *Report) buildSummary() Summary {
 	summary := Summary{Severity: SeverityWarning, State: r.describeState(), Safety: r.describeSafety(), Tolerance: r.describeTolerance(), Action: r.describeAction()}
-	if r.Shards.Unavailable > r.Shards.Electing || r.Restoring || r.hasUnreadableShard() {
+	if r.Shards.Unavailable > r.Shards.Electing || r.Restoring || r.hasUnreadableShard() || len(r.Split) > 0 {
 		summary.Severity = SeverityCritical
 	} else if summary.Action == "" {
 		summary.Severity = SeverityOK
 	}
-	if len(r.listServerNames(ServerUnreachable)) > 0 {
+	if down, _ := r.listUnreachableServers(); len(down) > 0 {
 		summary.LastResort = "Only if a server can never be started again, even with an empty data directory, run " + cmdline.FormatInline("cluster forget ID") + ". " +
 			"That is final: the server can never return with its data."
 	}
@@ -57,13 +57,25 @@ func (r *Report) buildSummary() Summary {
 	return summary
 }
 
-func (r *Report) listServerNames(states ...ServerState) (names []string) {
+func (r *Report) listServerNames(state ServerState) (names []string) {
 	for _, server := range r.Servers {
-		if slices.Contains(states, server.State) {
+		if server.State == state {
 			names = append(names, server.ID)
 		}
 	}
 	return names
+}
+
+// listUnreachableServers returns the names of those that do not answer, and of those whose certificate is refused.
+func (r *Report) listUnreachableServers() (down, untrusted []string) {
+	for _, server := range r.Servers {
+		if r.hasInvalidCertificate[server.Number] {
+			untrusted = append(untrusted, server.ID)
+		} else if server.State == ServerUnreachable {
+			down = append(down, server.ID)
+		}
+	}
+	return down, untrusted
 }
 
 func formatNames(names []string) string {
@@ -76,22 +88,26 @@ func formatNames(names []string) string {
 func (r *Report) describeState() string {
 	memberCount := len(r.Servers) - len(r.listServerNames(ServerForgotten))
 	var clauses []string
-	addClause := func(state ServerState, description string) {
-		if names := r.listServerNames(state); len(names) > 0 {
+	addClause := func(names []string, description string) {
+		if len(names) > 0 {
 			clauses = append(clauses, fmt.Sprintf("%d of %d servers %s %s (%s)",
 				len(names), memberCount, english.PluralWord(len(names), "is", "are"), description, formatNames(names)))
 		}
 	}
-	addClause(ServerUnreachable, "down")
-	addClause(ServerPartitioned, "cut off")
-	addClause(ServerStalled, "stalled on disk I/O")
-	addClause(ServerRecovering, "catching up")
+	down, untrusted := r.listUnreachableServers()
+	addClause(down, "down")
+	addClause(untrusted, "without a valid certificate")
+	addClause(r.listServerNames(ServerPartitioned), "cut off")
+	addClause(r.listServerNames(ServerStalled), "stalled on disk I/O")
+	addClause(r.listServerNames(ServerRecovering), "catching up")
 	if len(clauses) == 0 {
 		clauses = append(clauses, fmt.Sprintf("%d of %d servers %s up", memberCount, memberCount, english.PluralWord(memberCount, "is", "are")))
 	}
 	switch servers := strings.Join(clauses, ", "); {
 	case r.Shards.Unavailable > r.Shards.Electing:
 		return fmt.Sprintf("%s, and %d of %d shards refuse transactions.", servers, r.Shards.Unavailable-r.Shards.Electing, r.Shards.Total)
+	case len(r.Split) > 0:
+		return fmt.Sprintf("%s, and the network is split into %d parts, so transactions that need several are refused.", servers, len(r.Split))
 	case r.Restoring:
 		return servers + ", but applications are refused until the restore has finished."
 	case r.Role.Name != RolePrimary:
@@ -107,9 +123,20 @@ func (r *Report) hasUnreadableShard() bool {
 	return slices.ContainsFunc(r.Shards.Problems, func(problem Problem) bool { return problem.isUnreadable })
 }
 
+func (r *Report) countShardsWithLostMajority() (count int) {
+	for _, problem := range r.Shards.Problems {
+		if problem.hasLostMajority {
+			count += len(problem.Shards)
+		}
+	}
+	return count
+}
+
 // describeSafety relies on every commit being on the disks of F+1 of its shard's replicas.
 func (r *Report) describeSafety() string {
-	switch {
+	switch lostCount := r.countShardsWithLostMajority(); {
+	case lostCount > 0:
+		return fmt.Sprintf("Committed data of %d of %d shards may be lost.", lostCount, r.Shards.Total)
 	case r.hasUnreadableShard():
 		return "Some committed data is damaged in every copy."
 	case r.Shards.Unavailable == r.Shards.Electing:
@@ -136,22 +163,35 @@ func (r *Report) describeTolerance() string {
 }
 
 func (r *Report) describeAction() string {
-	down, partitioned, stalled := r.listServerNames(ServerUnreachable), r.listServerNames(ServerPartitioned), r.listServerNames(ServerStalled)
+	down, untrusted := r.listUnreachableServers()
+	partitioned, stalled := r.listServerNames(ServerPartitioned), r.listServerNames(ServerStalled)
 	switch {
 	case len(down) > 0:
 		return fmt.Sprintf("Start or reconnect %s.", formatNames(down))
+	case len(untrusted) > 0:
+		return fmt.Sprintf(certificateRemedy, formatNames(untrusted))
+	case len(r.Split) > 0:
+		var parts []string
+		for _, part := range r.Split {
+			parts = append(parts, "("+formatNames(part)+")")
+		}
+		return fmt.Sprintf("Repair the network between %s.", english.WordSeries(parts, "and"))
 	case len(partitioned) > 0:
 		return fmt.Sprintf("Repair the network to %s.", formatNames(partitioned))
 	case len(stalled) > 0:
 		return fmt.Sprintf(stalledDiskRemedy, formatNames(stalled))
 	case r.Restoring:
 		return "If the restore command was interrupted, run it again."
+	case r.countShardsWithLostMajority() > 0:
+		return r.describeLostMajority()
 	case len(r.Shards.Problems) > 0:
 		return r.Shards.Problems[0].Remedy
 	case r.Role.describeAction() != "":
 		return r.Role.describeAction()
+	case len(r.listServerNames(ServerRecovering)) > 0:
+		return fmt.Sprintf("Wait for %s.", formatNames(r.listServerNames(ServerRecovering)))
 	case !r.Ready:
-		return fmt.Sprintf("Wait for %s.", formatNames(r.listServerNames(ServerRecovering, ServerWaiting)))
+		return "Wait until the shards have finished changing their leaders and voters."
 	case len(r.Tolerance.CriticalZones) > 0:
 		return fmt.Sprintf("Add servers in other zones: the failure of zone %s would stop shards.", r.Tolerance.CriticalZones[0].Name)
 	case r.Rebalancing.Obstacle != "":

@@ -19,6 +19,7 @@ const (
 // sessionShedding is a part of a sessionAdvisor.
 type sessionShedding struct {
 	candidateCount int  // considered so far
+	unfitCount     int  // consecutive candidates that were unsuitable or on a long probation
 	hasTraffic     bool // a client has got a batch since the last choice
 	nextChoiceAt   time.Duration
 	hasPinged      bool   // the candidate, for its current session count
@@ -35,7 +36,12 @@ func (a *sessionAdvisor) chooseReceiver() {
 	count := a.links.GetSessionCount(candidate)
 	hasExcess := isStarved && ownCount > 0 || ownCount > count*3/2+toleratedSessionCount
 	isSuitable := hasExcess && layout.HasVersion(wire.Version4) && a.canTakeSession(candidate, ownCount) && a.links.IsAlive(candidate) &&
-		!a.links.HasFailedRepeatedly(candidate) && !a.links.IsIsolated()
+		!a.links.IsIsolated()
+	if a.unfitCount++; isSuitable && !a.links.HasFailedRepeatedly(candidate) || !isStarved {
+		a.unfitCount = 0
+	}
+	// A server on a long probation is the last resort of a starved one.
+	isSuitable = isSuitable && (!a.links.HasFailedRepeatedly(candidate) || a.unfitCount >= len(layout.Servers))
 	isCurrent := isStarved || a.links.GetSilenceDuration(candidate) <= timeouts.Stall
 	a.nextChoiceAt, a.receiver, a.hasTraffic = a.process.Now+adviceInterval, 0, false
 	if isStarved {

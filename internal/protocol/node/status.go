@@ -28,6 +28,7 @@ type fitness struct {
 	health              health.Tracker
 	readDelay           time.Duration
 	storageFullSince    time.Duration // 0 while the storage takes writes
+	startedAt           time.Duration // of the first check, which follows the replay
 	logProgress         logProgress
 	certificate         certificateState
 }
@@ -99,6 +100,7 @@ func (n *Node) hasLaggingVoter() bool {
 }
 
 func (n *Node) checkHealth() {
+	n.startedAt = cmp.Or(n.startedAt, n.process.Now)
 	n.recordLogProgress()
 	n.links.SetStorageDelay(health.ComputeStorageDelay(n.readDelay, n.measureFullDuration()))
 	n.process.RecentSyncLatency = max(n.paxos.EstimateSyncLatency(), n.paxos.GetSyncDelay())
@@ -148,6 +150,7 @@ func (n *Node) CaptureStatus() *wire.NodeStatus {
 			"damaged_replicas":          uint64(len(n.damagedShards)),
 			"incoming_transfer_bytes":   uint64(n.countBufferedBytes()),
 			"outgoing_transfers":        uint64(len(n.outgoing)),
+			wire.UptimeGauge:            uint64((state.Now - cmp.Or(n.startedAt, state.Now)).Microseconds()),
 			UnjoinedShardsGauge:         uint64(unjoinedCount),
 			AwaitedShardsGauge:          uint64(awaitedCount),
 		},

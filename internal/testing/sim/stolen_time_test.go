@@ -132,3 +132,31 @@ func TestShardReturnsToItsSecondChoiceWhileTheFirstIsOnProbation(t *testing.T) {
 		}
 	}
 }
+
+func TestStarvedServerShedsItsSessionsWhileAllOthersAreOnProbation(t *testing.T) {
+	t.Parallel()
+	const duration = 8 * time.Second
+	c := startPlacedCluster(t, 5, 10, 2*time.Millisecond)
+	starved := c.servers[0]
+	for range 2 {
+		for _, v := range c.listOtherServers(starved) {
+			v.processes[0].pause(time.Second)
+			c.advance(1500 * time.Millisecond)
+		}
+	}
+	for range 20 {
+		c.loadClients = append(c.loadClients, c.addClient(0))
+	}
+	drawUpdate := c.drawRewritesOn(1, func([]uint32) bool { return true })
+	c.startStream("updates", 200, 2*time.Second+duration, drawUpdate)
+	c.advance(2 * time.Second)
+	sessionCount := getGauge(starved, "sessions")
+	c.stealHalfOfCPU(starved, 20*time.Millisecond, duration)
+	c.advance(duration)
+	if onProbation := starved.processes[0].getStatus().ServersOnProbation; sessionCount == 0 || len(onProbation) != 4 {
+		t.Fatalf("the server had %d sessions, and servers %v are on probation; expected some, and all four others", sessionCount, onProbation)
+	}
+	if remainingCount := getGauge(starved, "sessions"); remainingCount > 0 {
+		t.Errorf("the starved server has %d of its %d sessions, expected none", remainingCount, sessionCount)
+	}
+}
