@@ -162,14 +162,15 @@ func (i *instance) recoverNode(identity *identity, incarnation uint64) (err erro
 	if err != nil {
 		return err
 	}
-	// The replay has to hold all changes that the last process had, so the cache gets its full size before PaceGarbageCollector runs.
+	// The replay needs no checkpoint if it can hold all changes that the last process had, so the cache gets its full size before PaceGarbageCollector runs.
 	i.node.ResizeCache(computeCacheLimit(config.MemoryBytes, 0, 2*limits.LogBytes))
-	i.replayer = &replayer{node: i.node}
-	i.logWriter.log, err = wal.Open(i.server.getLogOptions(), i.node.GetLogSequence(), i.replayer.replayBatch)
-	if err != nil {
+	i.replayer = new(replayer)
+	logOptions := i.server.getLogOptions()
+	logOptions.HandleDurableReplay = func() error { return i.node.LimitReplayMemory(i.replayer.runAsyncWork) }
+	if i.logWriter.log, err = wal.Open(logOptions, i.node.GetLogSequence(), i.node.Replay); err != nil {
 		return err
 	}
-	if err := i.replayer.finishReads(); err != nil {
+	if err := i.node.DrainReplay(i.replayer.runAsyncWork); err != nil {
 		return err
 	}
 	i.replayer = nil
@@ -298,7 +299,7 @@ func (i *instance) TruncateLog(sequence uint64) { i.logWriter.truncatedSequence.
 // RunAsync implements node.Environment.
 func (i *instance) RunAsync(work func() error, done func()) {
 	if i.replayer != nil {
-		i.replayer.reads = append(i.replayer.reads, asyncWork{work, done})
+		i.replayer.queued = append(i.replayer.queued, asyncWork{work: work, done: done})
 		return
 	}
 	i.workers.submit(func() {

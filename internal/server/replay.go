@@ -1,62 +1,48 @@
 package server
 
 import (
+	"cmp"
+	"sync"
 	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
-
-	"github.com/dalmoor-freight/qgraph/internal/base/wire"
-	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
 )
 
-// maxUnappliedReplayBytes bounds the replayed entries that wait for the bases of their deltas.
-const maxUnappliedReplayBytes = 16 << 20
-
-// replayer passes the write-ahead log to a node. No event loop runs yet, so it also runs the node's reads of the store,
-// many at a time.
+// replayer runs the node's reads and writes of the store during a replay, many at a time. No event loop runs yet.
 type replayer struct {
-	node          *node.Node
-	reads         []asyncWork
-	replayedBytes int // since the last reads
+	queued []asyncWork
 }
 
 // asyncWork is the arguments of node.Environment.RunAsync.
 type asyncWork struct {
 	work func() error
 	done func()
+	err  error // of work
 }
 
-func (r *replayer) replayBatch(batch *wire.LogBatch) error {
-	if err := r.node.Replay(batch); err != nil {
-		return err
-	}
-	if r.replayedBytes += batch.SizeVT(); r.replayedBytes < maxUnappliedReplayBytes {
-		return nil
-	}
-	return r.finishReads()
-}
-
-// finishReads returns once the node has no read left. Each completion may start more.
-func (r *replayer) finishReads() error {
-	for r.replayedBytes = 0; len(r.reads) > 0; {
-		started := r.reads
-		r.reads = nil
-		var group errgroup.Group
+// runAsyncWork is a node.AsyncWorkRunner. Each completion may start more work.
+func (r *replayer) runAsyncWork(afterCompletion func()) (err error) {
+	for len(r.queued) > 0 && err == nil {
+		started := r.queued
+		r.queued = nil
+		finished := make(chan *asyncWork, workerCount) // bounds the loaded values that the cache does not count yet
+		var workers sync.WaitGroup
 		var nextIndex atomic.Int64
 		for range min(workerCount, len(started)) { // a goroutine per read would spend a third of its time growing its stack
-			group.Go(func() (err error) {
-				for index := nextIndex.Add(1) - 1; err == nil && index < int64(len(started)); index = nextIndex.Add(1) - 1 {
-					err = started[index].work()
+			workers.Go(func() {
+				for index := nextIndex.Add(1) - 1; index < int64(len(started)); index = nextIndex.Add(1) - 1 {
+					started[index].err = started[index].work()
+					finished <- &started[index]
 				}
-				return err
 			})
 		}
-		if err := group.Wait(); err != nil {
-			return err
+		for range started {
+			next := <-finished
+			if err = cmp.Or(err, next.err); err == nil {
+				next.done()
+				afterCompletion()
+			}
+			*next = asyncWork{}
 		}
-		for _, read := range started {
-			read.done()
-		}
+		workers.Wait()
 	}
-	return nil
+	return err
 }

@@ -173,7 +173,7 @@ func (n *Node) captureRecords() []storeRecord {
 	}}}
 	for _, data := range n.replicas {
 		if data != nil {
-			records = append(records, data.captureRecord(0))
+			records = append(records, data.captureRecord(data.replica.GetPendingSkip()))
 		}
 	}
 	return records

@@ -49,6 +49,7 @@ type Node struct {
 	recentPlacement recentPlacement
 	idle            idleDetector
 	fitness
+	drainedReplayBytes int // paxos.Host.GetLoggedBytes at the last DrainReplay
 }
 
 // replicaData is one replica's log, state machine and stored items.
@@ -254,8 +255,9 @@ func (n *replicaOwner) DeleteData(replica *paxos.Replica) {
 }
 
 // IsStorageFull makes writers wait for the checkpoint in progress, even if that has frozen no item: it delays the next.
+// A replay waits for a checkpoint that has yet to begin too.
 func (n *replicaOwner) IsStorageFull() bool {
-	return n.isCheckpointing && n.cache.IsFull() || n.changes.IsFull()
+	return (n.isCheckpointing || !n.shards.IsTicking()) && n.cache.IsFull() || n.changes.IsFull()
 }
 
 func (n *replicaOwner) FindLeader(shard uint32) uint32 { return n.routes.FindLeader(shard) }

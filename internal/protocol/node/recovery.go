@@ -81,11 +81,51 @@ func (n *Node) Replay(batch *wire.LogBatch) error {
 	if err := n.paxos.Replay(batch); err != nil {
 		return fmt.Errorf("%w: batch %d of the write-ahead log: %w", storage.ErrCorrupt, batch.Sequence, err)
 	}
-	if batch.Sequence%256 == 0 {
-		n.paxos.TrimLogs()
-	}
 	n.cache.Evict()
 	return nil
+}
+
+// AsyncWorkRunner completes the calls of Environment.RunAsync during a replay, which has no event loop. It returns when
+// none is left, and calls afterCompletion after each.
+type AsyncWorkRunner func(afterCompletion func()) error
+
+// maxReplayBacklogBytes bounds the entries that a replay has read and not applied.
+const maxReplayBacklogBytes = 16 << 20
+
+func (n *Node) getReplayBacklogLimit() int { return min(n.limits.LogBytes/2, maxReplayBacklogBytes) }
+
+// LimitReplayMemory is DrainReplay if that is due. It keeps a replay within the limits of a running server.
+func (n *Node) LimitReplayMemory(runAsyncWork AsyncWorkRunner) error {
+	if n.paxos.GetLoggedBytes()-n.drainedReplayBytes <= n.getReplayBacklogLimit() {
+		return nil
+	}
+	return n.DrainReplay(runAsyncWork)
+}
+
+// DrainReplay applies the replayed entries, and writes the change log and the cache when they are full. All replayed batches must be
+// durable. It may leave a small backlog to the running server, which votes meanwhile: that can expand to gigabytes.
+func (n *Node) DrainReplay(runAsyncWork AsyncWorkRunner) error {
+	n.drainedReplayBytes = n.paxos.GetLoggedBytes()
+	for {
+		n.paxos.ApplyReplayedEntries()
+		if err := runAsyncWork(n.cache.Evict); err != nil {
+			return err
+		}
+		n.paxos.TrimLogs()
+		n.cache.Evict()
+		switch {
+		case n.cache.IsFull():
+			n.RequestCheckpoint(func() {})
+			n.considerCheckpoint()
+		case n.changes.IsFull():
+			n.changes.RequestFlush()
+		default:
+			return nil
+		}
+		if err := runAsyncWork(n.cache.Evict); err != nil || n.paxos.CountBlockedBytes() <= n.getReplayBacklogLimit() {
+			return err
+		}
+	}
 }
 
 // FinishReplay follows the last Replay. It fails if the write-ahead log has lost a batch that the

@@ -108,7 +108,11 @@ func isUsableBase(o *object, write *wire.Write) bool {
 // applyDeltaEntry applies the entry at index, unless it has to wait.
 func (s *Shard) applyDeltaEntry(index uint64, compressed []byte) (isApplied bool) {
 	memory := &s.executor.deltas
-	if s.baseLoads.pendingCount > 0 || s.baseLoads.hasLostBase || !s.mayExpand() {
+	if s.baseLoads.pendingCount > 0 || s.baseLoads.hasLostBase {
+		return false
+	}
+	if !s.mayExpand() {
+		s.baseLoads.loadedBodies = nil // every shard may be waiting, and no limit counts these
 		return false
 	}
 	defer memory.expander.Reset()
@@ -129,11 +133,14 @@ func (s *Shard) applyDeltaEntry(index uint64, compressed []byte) (isApplied bool
 	return true
 }
 
-// mayExpand limits the expanded bytes, which the limits on the log do not count. A replay has no tick or checkpoint to wait for.
+// mayExpand limits the expanded bytes, which the limits on the log do not count. A replay has no tick to wait for.
 func (s *Shard) mayExpand() bool {
 	isWithinBudget := s.executor.deltas.expandedBytes <= maxExpandedBytesPerTick/len(s.host.Executors)
-	return !s.host.isTicking || isWithinBudget && !s.replica.IsStorageFull()
+	return (isWithinBudget || !s.host.isTicking) && !s.replica.IsStorageFull()
 }
+
+// IsTicking reports whether Tick has been called, from when on expansions have a budget.
+func (h *Host) IsTicking() bool { return h.isTicking }
 
 // collectBases prepares the expander for the entry at index. Otherwise it starts loads, or records a mismatch.
 func (s *Shard) collectBases(index uint64, compressed []byte) (isComplete bool) {

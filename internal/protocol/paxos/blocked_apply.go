@@ -36,8 +36,15 @@ func (r *Replica) tickBlockedApply() {
 	}
 }
 
-// countBlockedBytes returns the size of the entries that blocked replicas have not applied.
-func (h *Host) countBlockedBytes() (byteCount int) {
+// ApplyReplayedEntries lets every replica apply its chosen entries, or block.
+func (h *Host) ApplyReplayedEntries() {
+	for r := range h.AllReplicas {
+		r.applyBacklog()
+	}
+}
+
+// CountBlockedBytes returns the size of the entries that blocked replicas have not applied.
+func (h *Host) CountBlockedBytes() (byteCount int) {
 	for r := range h.AllReplicas {
 		if r.isApplyBlocked {
 			byteCount += r.log.countBytes(r.appliedIndex, r.log.getLastIndex())

@@ -52,6 +52,14 @@ func (r *Replica) RestoreCheckpoint(state *wire.AcceptorState) {
 // the write-ahead log, whose accepts it therefore covers.
 func (r *Replica) SkipReplayThrough(sequence uint64) { r.skippedSequence = sequence }
 
+// GetPendingSkip returns the argument of SkipReplayThrough until the replay has reached that batch, and then 0.
+func (r *Replica) GetPendingSkip() (sequence uint64) {
+	if r.skippedSequence > r.host.issuedSequence {
+		return r.skippedSequence
+	}
+	return 0
+}
+
 // NeedsCheckpoint reports whether a checkpoint from the current leader would advance the replica.
 // If its log already has the checkpoint's last entry, it must keep the entries after it (S1), and
 // only a checkpoint at least as long replaces a tombstone (S13).

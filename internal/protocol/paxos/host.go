@@ -75,7 +75,7 @@ type Host struct {
 	logBytesCheckedAt time.Duration
 	sweepTick         int // see log_memory.go
 	retainedLogBytes  int
-	blockedBytes      int // countBlockedBytes at the last check
+	blockedBytes      int // CountBlockedBytes at the last check
 }
 
 // NewHost returns a Host with no replica.
@@ -241,7 +241,7 @@ func (h *Host) limitLogBytes() {
 	if h.process.Now-h.logBytesCheckedAt < checkInterval {
 		return
 	}
-	h.logBytesCheckedAt, h.blockedBytes = h.process.Now, h.countBlockedBytes()
+	h.logBytesCheckedAt, h.blockedBytes = h.process.Now, h.CountBlockedBytes()
 	h.TrimLogs()
 }
 

@@ -229,7 +229,7 @@ func (h *Host) isBacklogged() bool {
 // Replay repeats a batch from the write-ahead log.
 func (h *Host) Replay(batch *wire.LogBatch) error {
 	for _, encoded := range batch.Accepts {
-		accept, err := h.Executors[0].decodeAccept(encoded)
+		accept, err := h.Executors[0].decodeAccept(slices.Clone(encoded)) // an entry would otherwise pin the whole batch
 		if err != nil {
 			return err
 		}

@@ -56,6 +56,8 @@ type Log struct {
 	expiredTime      committime.Time
 	savedExpiredTime committime.Time    // in the expiry header
 	expiredKeys      []storage.KeyRange // still to be deleted
+	// initialExpiredTime is the expiry time that Open has read. It is durable, so a change that it covers need not be stored.
+	initialExpiredTime committime.Time
 	// Retention sets the granularity of new segments. It expires nothing, so it may be outdated or nil.
 	Retention *wire.ChangeRetention
 
@@ -75,6 +77,7 @@ func Open(config Config) (*Log, error) {
 		return nil, err
 	}
 	l.replaceSegments(stored)
+	l.initialExpiredTime = stored.expiredTime
 	return l, nil
 }
 

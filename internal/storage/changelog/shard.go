@@ -81,7 +81,9 @@ func (s *Shard) Append(change *wire.LoggedChange) {
 	if s.position = added.end; s.present.overlaps(added) {
 		return // the replica repeats its log after a restart or a repair
 	}
-	s.present.add(added)
+	if s.present.add(added); added.end.highestTime <= s.log.initialExpiredTime {
+		return // its segment has been deleted
+	}
 	size := change.SizeVT()
 	b := s.openBlock(added.start, size+binary.MaxVarintLen32)
 	b.countChange(change.CommitTime)

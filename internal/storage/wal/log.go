@@ -47,6 +47,8 @@ type Options struct {
 	// SegmentBytes is the size at which a segment ends, apart from its header's page.
 	// Zero means DefaultSegmentBytes.
 	SegmentBytes int
+	// HandleDurableReplay, unless it is nil, follows the replay of each batch that a power loss cannot remove.
+	HandleDurableReplay func() error
 
 	// setDirect replaces setDirectIO in tests.
 	setDirect func(file vfs.File, isDirect bool) (bool, error)

@@ -119,6 +119,10 @@ func (l *Log) replaySegment(current segment, successors []segment, replay func(*
 		}
 		if l.lastSequence = sequence; sequence > content.syncedSequence {
 			unsynced = append(unsynced, payload)
+		} else if handle := l.options.HandleDurableReplay; handle != nil {
+			if err := handle(); err != nil {
+				return nil, fmt.Errorf("replay batch %d: %w", sequence, err)
+			}
 		}
 	}
 	return unsynced, nil

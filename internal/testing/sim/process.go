@@ -42,6 +42,9 @@ type process struct {
 	isTickDue          bool   // and waits for busyUntil
 	flush              func() // built once
 
+	isReplaying bool
+	replayWork  []asyncWork
+
 	unwritten        []*wire.LogBatch
 	syncing          []*wire.LogBatch // not nil while a sync is in progress
 	appendedSequence uint64
@@ -96,9 +99,12 @@ func (s *simulation) openProcess(owner *server, d *disk) (*process, error) {
 		return nil, err
 	}
 	options := wal.Options{FS: d.files, Directory: "wal", SegmentBytes: s.config.segmentBytes}
+	options.HandleDurableReplay = func() error { return p.node.LimitReplayMemory(p.runReplayWork) }
+	p.isReplaying = true
 	if p.log, err = wal.Open(options, p.node.GetLogSequence(), p.node.Replay); err == nil {
-		err = p.node.FinishReplay()
+		err = errors.Join(p.node.DrainReplay(p.runReplayWork), p.node.FinishReplay())
 	}
+	p.isReplaying = false
 	if err != nil {
 		p.isDead = true
 		return nil, err
@@ -281,6 +287,10 @@ func (p *process) TruncateLog(sequence uint64) {
 
 // RunAsync implements node.Environment. Calls overtake each other, both to work and to done.
 func (p *process) RunAsync(work func() error, done func()) {
+	if p.isReplaying {
+		p.replayWork = append(p.replayWork, asyncWork{work, done})
+		return
+	}
 	if p.storeStalledUntil > p.simulation.now {
 		p.simulation.runAt(p.storeStalledUntil, func() { p.RunAsync(work, done) })
 		return
@@ -289,6 +299,26 @@ func (p *process) RunAsync(work func() error, done func()) {
 		p.stopOnError(work())
 		p.runOnDisk(func() { p.handleInput(localSource, done) })
 	})
+}
+
+// asyncWork is the arguments of RunAsync.
+type asyncWork struct {
+	work func() error
+	done func()
+}
+
+// runReplayWork is a node.AsyncWorkRunner. It takes no simulated time.
+func (p *process) runReplayWork(afterCompletion func()) error {
+	for len(p.replayWork) > 0 {
+		next := p.replayWork[0]
+		p.replayWork = p.replayWork[1:]
+		if err := next.work(); err != nil {
+			return err
+		}
+		next.done()
+		afterCompletion()
+	}
+	return nil
 }
 
 // SaveLayout implements node.Environment.
