@@ -47,9 +47,29 @@ func (c *collector) lowerThrough(through committime.Time) {
 	}
 }
 
+func (c *collector) isSegmentExcluded(s *segment) bool {
+	return s.lowestTime > c.through || s.highestWallTimeUs != 0 && s.highestWallTimeUs < c.filter.GetSinceUs()
+}
+
+// collectSegments reads little more than maxScannedBytes.
+func (c *collector) collectSegments(snapshot storage.Snapshot, segments []*segment, shards []uint32, maxScannedBytes int) error {
+	if !c.filter.HasOneKey() && startsInOverlap(segments, c.after) {
+		return c.mergeSegments(snapshot, segments, shards, maxScannedBytes)
+	}
+	for _, s := range segments {
+		if c.scannedBytes > maxScannedBytes && s.lowestTime > c.after+1 {
+			c.lowerThrough(s.lowestTime - 1)
+		}
+		if err := c.collectSegment(snapshot, s, shards); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (c *collector) collectSegment(snapshot storage.Snapshot, s *segment, shards []uint32) error {
 	switch {
-	case s.lowestTime > c.through, s.highestWallTimeUs != 0 && s.highestWallTimeUs < c.filter.GetSinceUs():
+	case c.isSegmentExcluded(s):
 		return nil
 	case s.hasKeyIndex && c.filter.HasOneKey():
 		return c.collectKey(snapshot, s, shards)

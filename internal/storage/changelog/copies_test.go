@@ -11,7 +11,6 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/storage"
 	"github.com/dalmoor-freight/qgraph/internal/storage/pebblestore"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // countingStore counts the bytes that the scans of its snapshots visit.
@@ -66,12 +65,17 @@ func copyChanges(source *Shard, target *Log) {
 
 // Copies arrive by shard, so each of their segments has a long period of few shards.
 func TestBacklogOfCopiedChangesIsReadInProportionToItsSize(t *testing.T) {
-	const shardCount, changeCount, changeBytes, segmentBytes, pageBytes, maxAmplification = 16, 4096, 1 << 10, 256 << 10, 32 << 10, 5
+	t.Run("small changes", func(t *testing.T) { checkBacklogAmplification(t, 16, 4096, 1<<10, 5) })
+	t.Run("a change per page", func(t *testing.T) { checkBacklogAmplification(t, 64, 256, 32<<10, 8) })
+}
+
+func checkBacklogAmplification(t *testing.T, shardCount, changeCount uint32, changeBytes, maxAmplification int) {
+	const segmentBytes, pageBytes = 256 << 10, 32 << 10
 	retention := &wire.ChangeRetention{MaxAgeMs: uint64(wire.DefaultRetentionAge.Milliseconds()), MaxBytes: wire.DefaultRetentionBytes}
-	source, original, rebuilt := openLog(t, shardCount, segmentBytes), openLog(t, shardCount, segmentBytes), openLog(t, shardCount, segmentBytes)
+	source, original, rebuilt := openLog(t, int(shardCount), segmentBytes), openLog(t, int(shardCount), segmentBytes), openLog(t, int(shardCount), segmentBytes)
 	original.Retention, rebuilt.Retention = retention, retention
 	var lastTime committime.Time
-	for number := range uint32(changeCount) {
+	for number := range changeCount {
 		lastTime = committime.Add(lastTime, time.Millisecond)
 		change := &wire.LoggedChange{CommitTime: lastTime, Writes: []*wire.Write{{Key: "key", Content: make([]byte, changeBytes)}}}
 		source.GetShard(number % shardCount).Append(change)
@@ -79,7 +83,7 @@ func TestBacklogOfCopiedChangesIsReadInProportionToItsSize(t *testing.T) {
 		original.StartWrites()
 	}
 	var shards []uint32
-	for shard := range uint32(shardCount) {
+	for shard := range shardCount {
 		shards = append(shards, shard)
 		copyChanges(source.GetShard(shard), rebuilt)
 	}
@@ -93,8 +97,8 @@ func TestBacklogOfCopiedChangesIsReadInProportionToItsSize(t *testing.T) {
 				request.After, readBytes = response.Through, readBytes+response.SizeVT()
 			})
 		}
-		if readBytes < changeCount*changeBytes {
-			t.Fatalf("the pages have %d bytes, expected at least %d", readBytes, changeCount*changeBytes)
+		if expected := int(changeCount) * changeBytes; readBytes < expected || readBytes > expected+expected/8 {
+			t.Fatalf("the pages have %d bytes, expected about %d", readBytes, expected)
 		}
 		if scannedBytes := l.Store.(*countingStore).scannedBytes; scannedBytes > maxAmplification*readBytes {
 			return fmt.Errorf("pages of %d bytes have scanned %d, expected at most %d times as many", readBytes, scannedBytes, maxAmplification)
@@ -104,7 +108,9 @@ func TestBacklogOfCopiedChangesIsReadInProportionToItsSize(t *testing.T) {
 	if err := checkReads(original); err != nil {
 		t.Fatalf("without copies: %v", err)
 	}
-	knownbug.ExpectFailure(t, checkReads(rebuilt))
+	if err := checkReads(rebuilt); err != nil {
+		t.Errorf("with copies: %v", err)
+	}
 }
 
 func TestOldCopiesExpireWithoutTheNewOnes(t *testing.T) {

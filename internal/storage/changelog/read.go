@@ -69,13 +69,8 @@ func (l *Log) ReadChanges(request *wire.ShardChangesRequest, through committime.
 	}
 	var response *wire.ShardChangesResponse
 	l.runRead(v, func() error {
-		for _, s := range v.segments {
-			if c.scannedBytes > maxScannedSegmentCount*l.SegmentBytes && s.lowestTime > c.after+1 {
-				c.lowerThrough(s.lowestTime - 1)
-			}
-			if err := c.collectSegment(v.snapshot, s, request.Shards); err != nil {
-				return err
-			}
+		if err := c.collectSegments(v.snapshot, v.segments, request.Shards, maxScannedSegmentCount*l.SegmentBytes); err != nil {
+			return err
 		}
 		for _, s := range v.memory {
 			for _, b := range s.blocks {

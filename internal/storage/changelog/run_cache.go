@@ -40,6 +40,32 @@ type runCache struct {
 	mutex         sync.Mutex
 	recent, older map[runKey]*run
 	recentBytes   int
+	// timeBounds saves the pages of merged runs from reading the next block of each, which may be large and hours later.
+	timeBounds map[runKey]timeBound
+}
+
+// timeBound states that a run has no change between two times.
+type timeBound struct{ after, lowestTime committime.Time }
+
+const maxTimeBoundCount = 1 << 14
+
+// findLowestTime returns a lower bound of the times in a run that are above after.
+func (c *runCache) findLowestTime(key runKey, after committime.Time) committime.Time {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if bound := c.timeBounds[key]; bound.after <= after {
+		return bound.lowestTime
+	}
+	return 0
+}
+
+func (c *runCache) recordLowestTime(key runKey, after, lowestTime committime.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.timeBounds == nil || len(c.timeBounds) >= maxTimeBoundCount {
+		c.timeBounds = map[runKey]timeBound{}
+	}
+	c.timeBounds[key] = timeBound{after, lowestTime}
 }
 
 // getRun blocks until the run is loaded.

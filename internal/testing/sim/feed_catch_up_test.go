@@ -12,7 +12,6 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/changefeed"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // backlogLength transactions fill at most backlogPageCount pages of backlogPageBytes.
@@ -83,12 +82,12 @@ func TestFeedCatchesUpWithAPagePerFetchIfOneLeaderHasAllChanges(t *testing.T) {
 	}
 }
 
-// The trigger is a backlog whose shard changes every runLength transactions. The budgets follow the leaders of the last chunks,
-// so the next leader gets only the equal part of a page. In the control, one shard has the same backlog.
+// The trigger is a backlog whose shard changes every runLength transactions. The next leader has no part in the last chunks,
+// which the budgets follow. In the control, one shard has the same backlog.
 func TestFeedReadsWithSmallPagesEndWithinTheLivenessTimeout(t *testing.T) {
 	t.Parallel()
 	const shardCount, transactionCount, runLength = 24, 1200, 4
-	knownbug.ExpectFailure(t, checkAfterControl(t, func(changesShard bool) error {
+	err := checkAfterControl(t, func(changesShard bool) error {
 		s, shards := startClusterWithFeed(t, shardCount, 2<<10, 30*time.Millisecond), make([]int, transactionCount)
 		for index := 0; changesShard && index < transactionCount; index++ {
 			shards[index] = index / runLength % shardCount
@@ -103,7 +102,10 @@ func TestFeedReadsWithSmallPagesEndWithinTheLivenessTimeout(t *testing.T) {
 			return fmt.Errorf("a read of the whole feed took %v, expected at most %v", duration, livenessTimeout)
 		}
 		return nil
-	}))
+	})
+	if err != nil {
+		t.Error(err)
+	}
 }
 
 // Each batch costs a lease and a commit of the cursor. A fetch ends at the first leader's budget, so it may have much less than a page.
