@@ -158,6 +158,7 @@ func (i *instance) recoverNode(identity *identity, incarnation uint64) (err erro
 	i.node, err = node.New(node.Config{
 		Server: identity.server, Incarnation: incarnation, Layout: identity.layout,
 		Store: pooledStore{i.store, i.workers}, Limits: limits, ExecutorCount: i.helpers.countExecutors(),
+		IsDiskNearlyFull: i.server.isDiskNearlyFull,
 	}, i)
 	if err != nil {
 		return err

@@ -20,6 +20,12 @@ func (s *Server) getLogOptions() wal.Options {
 	return wal.Options{FS: s.config.FS, Directory: s.directory.getPath(logName)}
 }
 
+// isDiskNearlyFull reports whether less than a tenth of the data directory's file system is available. It is false if that is unknown.
+func (s *Server) isDiskNearlyFull() bool {
+	usage, err := s.config.FS.GetDiskUsage(s.config.DataDirectory)
+	return err == nil && usage.AvailBytes < usage.TotalBytes/10
+}
+
 func (s *Server) openStore() (*pebblestore.Store, error) {
 	options := pebblestore.Options{
 		FS: s.config.FS, Directory: s.directory.getPath(storeName), Logger: s.logger,

@@ -42,7 +42,9 @@ func (w *leaderWeights) recordFetch(finished *fetch) {
 		next.byLeader[rate.leader] = float64(weightDecay*w.byLeader[rate.leader]) + usedBytes
 		next.sum, next.chunkBytes = next.sum+next.byLeader[rate.leader], next.chunkBytes+int(usedBytes)
 	}
-	slices.SortFunc(finished.rates, func(a, b changeRate) int { return cmp.Or(cmp.Compare(a.through, b.through), cmp.Compare(a.leader, b.leader)) })
+	slices.SortFunc(finished.rates, func(a, b changeRate) int {
+		return cmp.Or(cmp.Compare(a.through, b.through), cmp.Compare(a.leader, b.leader))
+	})
 	for _, rate := range finished.rates[:min(nextLeaderCount, len(finished.rates))] {
 		next.nextLeaders = append(next.nextLeaders, rate.leader)
 	}

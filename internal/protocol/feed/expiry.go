@@ -14,7 +14,8 @@ const expiryInterval = 250 * time.Millisecond
 // of every shard, so they share one such time, and each server takes the highest that it hears.
 //
 // Expiry is final, so the cached retention only tells when to try. The decision uses one that a transaction has read, and
-// only the changes and ages up to the start of that transaction (H7).
+// only the changes and ages up to the start of that transaction (H7). If it cannot be read, the log grows until the disk is nearly
+// full. The cached size limit then applies: an expired cursor is an explicit error, and a full disk would stop every replica on it.
 type expirer struct {
 	*environment
 	copier    *copier
@@ -28,19 +29,41 @@ func (e *expirer) advance() {
 		return
 	}
 	e.dueAt, e.expiredApplicationTime = e.Process.Now+expiryInterval, e.Log.FindExpiredApplicationTime()
-	// Until the metadata has a version, the retention's object may be absent although changes are retained.
-	if e.isReading || e.Process.MetadataVersion == 0 {
+	if e.isReading {
 		return
 	}
 	startTime := e.Process.GetClusterTime()
 	if e.findExpiryTime(e.Process.ChangeRetention, startTime) == e.Log.GetExpiredTime() {
 		return
 	}
+	if e.Process.MetadataVersion == 0 { // the retention's object may be absent although changes are retained
+		e.expireIfDiskIsNearlyFull()
+		return
+	}
 	e.isReading = true
 	e.readRetention(func(retention *wire.ChangeRetention, failure *wire.Failure) {
+		if e.isReading = false; failure != nil {
+			e.expireIfDiskIsNearlyFull()
+			return
+		}
+		e.RunExclusively(func() { e.expireThrough(e.findExpiryTime(retention, startTime)) })
+	})
+}
+
+// expireIfDiskIsNearlyFull applies only the size limit of the cached retention.
+func (e *expirer) expireIfDiskIsNearlyFull() {
+	if e.IsDiskNearlyFull == nil {
+		return
+	}
+	var isNearlyFull bool
+	e.isReading = true
+	e.RunAsync(func() error {
+		isNearlyFull = e.IsDiskNearlyFull()
+		return nil
+	}, func() {
 		e.isReading = false
-		if failure == nil {
-			e.RunExclusively(func() { e.expireThrough(e.findExpiryTime(retention, startTime)) })
+		if cached, now := e.Process.ChangeRetention, e.Process.GetClusterTime(); isNearlyFull && cached != nil {
+			e.expireThrough(e.findExpiryTime(&wire.ChangeRetention{MaxBytes: cached.MaxBytes, MaxAgeMs: now/1000 + 1}, now))
 		}
 	})
 }

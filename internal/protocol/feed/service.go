@@ -71,6 +71,8 @@ type Config struct {
 	// SendRequest calls reply once. That takes at most a few seconds more than wait.
 	SendRequest func(server uint32, request *wire.PeerFeedRequest, wait time.Duration, reply func(*wire.Response))
 	RunAsync    storage.RunAsync
+	// IsDiskNearlyFull may block, and may be nil.
+	IsDiskNearlyFull func() bool
 	// RunExclusively calls function once no replica runs concurrently. Log and Leaders need that.
 	RunExclusively func(function func())
 	// AnnounceExpiry tells the other servers the expired time of Log.

@@ -53,6 +53,8 @@ type Config struct {
 	Limits      Limits
 	// ExecutorCount is the number of groups of shards that can run in parallel, at most 256. Zero means one.
 	ExecutorCount int
+	// IsDiskNearlyFull may block, and run on any goroutine. Nil means that the disk never fills.
+	IsDiskNearlyFull func() bool
 }
 
 // Limits bounds a Node's memory and its background work. Start from DefaultLimits.
@@ -60,6 +62,8 @@ type Limits struct {
 	CacheBytes         int // cached objects, written back or not
 	LogBytes           int // applied log entries kept for replicas that lag
 	UnsyncedLogBytes   int // entries waiting for the disk
+	UnchosenLogBytes   int // the leaders' entries that wait for a quorum
+	SnapshotBytes      int // each of: the changes that backups and that exports have yet to read
 	CheckpointLogBytes int // write-ahead log between checkpoints
 	// LiveStarvationTimeout is how long a live query may skip cuts before the leaders keep a history for it.
 	LiveStarvationTimeout time.Duration
@@ -95,6 +99,8 @@ func DefaultLimits(memoryBytes int) Limits {
 		CacheBytes:            memoryBytes / 4,
 		LogBytes:              memoryBytes / 16,
 		UnsyncedLogBytes:      min(max(memoryBytes/16, 8<<20), 64<<20),
+		UnchosenLogBytes:      max(memoryBytes/16, 32<<20),
+		SnapshotBytes:         max(memoryBytes/7, 20<<20),
 		CheckpointLogBytes:    min(memoryBytes/4, 1<<30),
 		CheckpointInterval:    time.Minute,
 		LargeRequestCost:      workcost.LargeCost,

@@ -19,12 +19,12 @@ func (n *Node) openChangeLog() (err error) {
 	return err
 }
 
-func (n *Node) startFeed() {
+func (n *Node) startFeed(isDiskNearlyFull func() bool) {
 	n.feed = feed.NewService(feed.Config{
 		Process: n.process, Links: n.links, Routes: n.routes, Log: n.changes, Leaders: n.shards,
 		SendRequest: n.frontend.SendFeedRequest, Session: n.frontend.OpenInternalSession("(consumers)"),
 		RunAsync: n.env.RunAsync, RunExclusively: n.executors.RunExclusively,
-		AnnounceExpiry: n.pingAllServers, Transfers: (*awaitingTransfers)(n),
+		AnnounceExpiry: n.pingAllServers, Transfers: (*awaitingTransfers)(n), IsDiskNearlyFull: isDiskNearlyFull,
 		PageBytes: n.limits.FeedPageBytes, CacheBytes: n.limits.FeedCacheBytes,
 	})
 	n.frontend.ServeFeed = n.feed.HandleRequest

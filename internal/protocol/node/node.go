@@ -83,7 +83,9 @@ func New(config Config, env Environment) (*Node, error) {
 	}
 	n.routes = route.NewTable(state, n.links)
 	n.routes.MaxParkedCount, n.routes.MaxParkedBytes = limits.Requests/2, limits.RequestBytes/2
-	n.paxos = paxos.NewHost(n.executors, (*replicaOwner)(n), paxos.Limits{LogBytes: limits.LogBytes, UnsyncedLogBytes: limits.UnsyncedLogBytes})
+	n.paxos = paxos.NewHost(n.executors, (*replicaOwner)(n), paxos.Limits{
+		LogBytes: limits.LogBytes, UnsyncedLogBytes: limits.UnsyncedLogBytes, UnchosenLogBytes: limits.UnchosenLogBytes,
+	})
 	n.commits = coordinator.NewTable(state, n.links, n.routes, watermarks)
 	n.commits.MaxListedParticipants = limits.MaxListedParticipants
 	n.shards = participant.NewHost(participant.Config{
@@ -92,6 +94,7 @@ func New(config Config, env Environment) (*Node, error) {
 		ChangeLog:       n.changes,
 		ChangedKeyBytes: limits.ChangedKeyBytes,
 		CallResultBytes: limits.CallResultBytes,
+		SnapshotBytes:   limits.SnapshotBytes,
 		BarrierInterval: limits.BarrierInterval,
 		UsageEntries:    limits.UsageEntries,
 	})
@@ -102,7 +105,7 @@ func New(config Config, env Environment) (*Node, error) {
 	})
 	n.frontend.SetAsyncRunner(n.env.RunAsync)
 	n.frontend.SetLocalReplicas(n.shards)
-	n.startFeed()
+	n.startFeed(config.IsDiskNearlyFull)
 	n.layoutDigest = computeLayoutDigest(config.Layout)
 	return n, n.loadCheckpoint()
 }

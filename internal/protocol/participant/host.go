@@ -30,6 +30,7 @@ type Config struct {
 	SubscriptionEntries int
 	ChangedKeyBytes     int
 	CallResultBytes     int
+	SnapshotBytes       int
 	UsageEntries        int
 	LowWatermarkLag     time.Duration
 	OutcomeRetention    time.Duration

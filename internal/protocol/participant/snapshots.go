@@ -13,9 +13,8 @@ import (
 // it applies afterwards. Package snapshot adds those of a barrier's cut to the items. A pin follows the
 // chosen log only, so it outlives its server's leadership.
 const (
-	// maxSnapshotCount and maxRecordedBytes bound each snapshotUsage.
+	// maxSnapshotCount and Config.SnapshotBytes bound each snapshotUsage.
 	maxSnapshotCount = 8
-	maxRecordedBytes = 256 << 20
 	// maxOwnedSnapshotCount applies to each principal that is no administrator.
 	maxOwnedSnapshotCount = maxSnapshotCount / 2
 	// A snapshot gets maxImmediateBytes of pages from memory per immediateWindow. No read of the storage paces those.
@@ -196,7 +195,7 @@ func (p *pin) addRecordedBytes(size int) {
 	p.recordedBytes += size
 	p.snapshot.recordedBytes += size
 	usage.recordedBytes += size
-	for usage.recordedBytes > maxRecordedBytes { // the largest goes, so that an idle export cannot end the others
+	for usage.recordedBytes > h.SnapshotBytes { // the largest goes, so that an idle export cannot end the others
 		largest := p.snapshot
 		for _, s := range h.snapshots {
 			if h.getUsage(s.start) == usage && s.recordedBytes > largest.recordedBytes {

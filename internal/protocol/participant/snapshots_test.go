@@ -37,7 +37,7 @@ func TestRepeatedSnapshotPagesAreThrottled(t *testing.T) {
 }
 
 func TestLargestSnapshotEndsAtTheMemoryLimit(t *testing.T) {
-	h := &Host{process: new(nodestate.State), Config: Config{RunAsync: func(func() error, func()) {}}}
+	h := &Host{process: new(nodestate.State), Config: Config{SnapshotBytes: 1 << 20, RunAsync: func(func() error, func()) {}}}
 	shard := &Shard{host: h}
 	var pins []*pin
 	for range 2 {
@@ -45,7 +45,7 @@ func TestLargestSnapshotEndsAtTheMemoryLimit(t *testing.T) {
 		s.pins = []*pin{{snapshot: s, shard: shard}}
 		h.snapshots, pins = append(h.snapshots, s), append(pins, s.pins[0])
 	}
-	pins[0].addRecordedBytes(maxRecordedBytes)
+	pins[0].addRecordedBytes(h.SnapshotBytes)
 	pins[1].addRecordedBytes(1)
 	if len(h.snapshots) != 1 || h.snapshots[0] != pins[1].snapshot || h.exportUsage.recordedBytes != 1 {
 		t.Errorf("%d snapshots with %d bytes remain, expected the second with 1", len(h.snapshots), h.exportUsage.recordedBytes)

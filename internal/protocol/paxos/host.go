@@ -48,6 +48,7 @@ type Owner interface {
 type Limits struct {
 	LogBytes         int
 	UnsyncedLogBytes int
+	UnchosenLogBytes int // see unchosen_bytes.go
 }
 
 // Host has the replicas of one server.
@@ -66,16 +67,18 @@ type Host struct {
 
 	logWriter
 	rejoinTable
-	behindUntil       atomic.Int64 // a time.Duration; see catch_up.go
-	voterLagsUntil    atomic.Int64 // likewise
-	catchUps          [][]catchUp  // by server
-	periodNumber      uint64
-	inflightBytes     serverCounters // of entries sent and not acknowledged
-	havePeersChanged  bool
-	logBytesCheckedAt time.Duration
-	sweepTick         int // see log_memory.go
-	retainedLogBytes  int
-	blockedBytes      int // CountBlockedBytes at the last check
+	behindUntil        atomic.Int64 // a time.Duration; see catch_up.go
+	voterLagsUntil     atomic.Int64 // likewise
+	unchosenBytes      atomic.Int64 // the sum of leadership.excessBytes
+	unchosenShareBytes int
+	catchUps           [][]catchUp // by server
+	periodNumber       uint64
+	inflightBytes      serverCounters // of entries sent and not acknowledged
+	havePeersChanged   bool
+	logBytesCheckedAt  time.Duration
+	sweepTick          int // see log_memory.go
+	retainedLogBytes   int
+	blockedBytes       int // CountBlockedBytes at the last check
 }
 
 // NewHost returns a Host with no replica.
@@ -85,7 +88,7 @@ func NewHost(executors *executor.Set, owner Owner, limits Limits) *Host {
 		replicas:    make([]*Replica, len(executors.Process.Layout.Shards)),
 		inheritance: inheritance.NewTable(executors.Process, executors.Links),
 	}
-	h.rejoins = make([]shardRejoin, len(h.replicas))
+	h.rejoins, h.unchosenShareBytes = make([]shardRejoin, len(h.replicas)), limits.UnchosenLogBytes/len(h.replicas)
 	for _, l := range executors.Executors {
 		h.Executors = append(h.Executors, &Executor{Executor: l, host: h})
 	}

@@ -7,12 +7,9 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/protocol/nodestate"
 )
 
-const (
-	// A deferred entry or a new chosen index waits one to two of these for another entry to travel
-	// with. The deadlines of all shards coincide in cluster time, so they share frames and syncs.
-	deferralPeriod   = nodestate.BackgroundPeriod
-	maxUnchosenBytes = 32 << 20
-)
+// A deferred entry or a new chosen index waits one to two of these for another entry to travel
+// with. The deadlines of all shards coincide in cluster time, so they share frames and syncs.
+const deferralPeriod = nodestate.BackgroundPeriod
 
 // leadership is the state of an elected proposer.
 type leadership struct {
@@ -29,6 +26,7 @@ type leadership struct {
 	confirmations  []confirmation
 	pingedAt       time.Duration
 	pingedRound    uint64
+	excessBytes    int // see unchosen_bytes.go
 
 	successor                  uint32
 	leadershipTransferDeadline time.Duration
@@ -44,7 +42,7 @@ func (r *Replica) IsServing() bool { return r.proposer != nil && r.proposer.phas
 
 // IsBacklogged reports whether a serving leader should refuse new writes.
 func (r *Replica) IsBacklogged() bool {
-	return r.host.isBacklogged() || r.log.countBytes(r.appliedIndex, r.log.getLastIndex()) > maxUnchosenBytes
+	return r.host.isBacklogged() || r.hasTooManyUnchosenBytes()
 }
 
 // GetFirstIndex returns the index of a leader's first entry, which no other leader shares once it
@@ -60,6 +58,7 @@ func (r *Replica) Append(data []byte) uint64 {
 // AppendDeferred is Append for an entry that no client waits for. It travels with the next entry.
 func (r *Replica) AppendDeferred(data []byte) uint64 {
 	r.appendToLog(data, r.promise)
+	r.countUnchosenBytes()
 	r.deferFlush()
 	return r.log.getLastIndex()
 }
@@ -168,7 +167,8 @@ func (r *Replica) advanceChosenIndex() {
 
 func (r *Replica) applyAsLeader() {
 	p := r.proposer
-	if r.applyChosen(p.chosenIndex); r.isApplyBlocked {
+	r.applyChosen(p.chosenIndex)
+	if r.countUnchosenBytes(); r.isApplyBlocked {
 		return
 	}
 	r.deferFlush()
@@ -210,6 +210,7 @@ func (r *Replica) stepDown(successor uint32) {
 		return
 	}
 	r.publish(false) // the entries stay in the log, so they must be in the write-ahead log
+	r.host.unchosenBytes.Add(-int64(p.excessBytes))
 	r.proposer, r.leader = nil, 0
 	resignation := &wire.Election{Shard: r.shard, Kind: wire.ElectionKind_ELECTION_KIND_RESIGN, Ballot: r.promise.Encode(), Successor: successor}
 	for _, m := range p.members[1:] {

@@ -16,6 +16,8 @@ type config struct {
 	usesRealPlacement bool // instead of random replica sets
 	// transferBytesPerSecond, unless 0, limits the checkpoint chunks on each link. Later batches wait behind them.
 	transferBytesPerSecond int
+	// changeCapacityBytes, unless 0, is the size of a change log above which its disk is nearly full.
+	changeCapacityBytes uint64
 
 	serverCount, faultTolerance, shardCount int
 	limits                                  node.Limits

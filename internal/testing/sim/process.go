@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -95,6 +96,9 @@ func (s *simulation) openProcess(owner *server, d *disk) (*process, error) {
 	config := node.Config{Server: owner.id, Incarnation: p.incarnation, Layout: d.layout, Store: d.store, Limits: s.config.limits}
 	config.ExecutorCount, config.Limits.MinParallelInputs = 1+int(p.incarnation>>8%3), 1+int(p.incarnation>>16%4)
 	p.executorCount = config.ExecutorCount
+	if capacity := s.config.changeCapacityBytes; capacity > 0 {
+		config.IsDiskNearlyFull = func() bool { return countChangeBytes(d.store, 0, math.MaxUint64) > capacity }
+	}
 	if p.node, err = node.New(config, p); err != nil {
 		return nil, err
 	}
