@@ -130,7 +130,8 @@ func TestExpiredTimeMarkerEndsNoCursor(t *testing.T) {
 				}
 			})
 		}
-		s.saveCheckpoint(s.servers[0])
+		s.runFor(time.Second)
+		s.saveCheckpoint(s.servers[0]) // only written changes expire
 		s.runFor(3 * maxAge)
 		script.commitKey(s.servers[0])
 		return script.checkCommittedKeys(cursor)

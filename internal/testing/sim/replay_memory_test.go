@@ -12,7 +12,7 @@ import (
 
 const replayedObjectBytes = 50_000
 
-// startClusterForReplay makes no checkpoint after the one that has the objects. It returns their keys, and a follower.
+// startClusterForReplay makes no checkpoint. It returns the keys of its objects, and a follower.
 func startClusterForReplay(t *testing.T, objectCount int, retainedBytes uint64) (s *simulation, keys []string, follower *server) {
 	s = newQuietSimulation(1, nil, 1)
 	s.config.limits, s.config.feed.retention = node.DefaultLimits(64<<20), nil
@@ -27,7 +27,6 @@ func startClusterForReplay(t *testing.T, objectCount int, retainedBytes uint64) 
 	}
 	s.runFor(time.Second)
 	_, followers := (&feedScript{simulation: s}).findRoles()
-	s.saveCheckpoint(followers[0])
 	return s, keys, followers[0]
 }
 
