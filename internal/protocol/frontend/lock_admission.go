@@ -188,6 +188,25 @@ func (ls *lockService) admitLockRequest(q *lockQueue, r *lockRequest) *wire.Fail
 	return wire.NewLockQueueFailure(q.key, len(w.waiters), !isTooLong)
 }
 
+// refuseBlockedMembers passes failure, which may be nil, to the members of lock that use one of its stale keys, and reports whether
+// there was one. An overdue attempt locks those objects, so each such member would fail its whole batch.
+func (ls *lockService) refuseBlockedMembers(lock *advisoryLock, failure *wire.Failure) (hasRefused bool) {
+	for _, member := range lock.members {
+		if keys := slices.DeleteFunc(slices.Clone(failure.GetStaleKeys()), member.lacksKey); len(keys) > 0 {
+			ls.answerLockRequest(member, &wire.Response{Failure: &wire.Failure{Code: failure.Code, Message: failure.Message, StaleKeys: keys}})
+			hasRefused = true
+		}
+	}
+	return hasRefused
+}
+
+func (r *lockRequest) lacksKey(key string) bool {
+	return !slices.ContainsFunc(r.Parts, func(part *wire.Part) bool {
+		return slices.ContainsFunc(part.Reads, func(read *wire.Read) bool { return read.Key == key }) ||
+			slices.ContainsFunc(part.Writes, func(write *wire.Write) bool { return write.Key == key })
+	})
+}
+
 // refuseLateRequests runs once per tick for each w.
 func (ls *lockService) refuseLateRequests(w *waitList) {
 	if w.measuredAt != ls.process.Now {

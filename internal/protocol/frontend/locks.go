@@ -208,6 +208,8 @@ func (ls *lockService) lockAllParts(lock *advisoryLock) {
 		switch {
 		case response.Failure.GetCode() == wire.Code_CODE_LOCKED:
 			ls.restartLock(lock, response.Failure)
+		case ls.refuseBlockedMembers(lock, response.Failure):
+			ls.startLock(lock.queue, 0)
 		case response.Failure == nil && len(response.Redirects) > 0 && lock.restartCount < maxRedirects:
 			lock.restartCount++
 			ls.lockAllParts(lock)

@@ -94,6 +94,10 @@ func (al *advisoryLocker) evaluateLock(r *request) {
 		response.Redirects = al.objects.appendRedirect(response.Redirects, o, nil)
 	}
 	if len(response.Redirects) == 0 {
+		if keys := listOverdueKeys(r.lockOwner.Entries, reads); len(keys) > 0 { // its other objects would be idle while it waits
+			al.requests.refuse(r, &wire.Failure{Code: wire.Code_CODE_RETRY, Message: "an overdue attempt holds a lock", StaleKeys: keys})
+			return
+		}
 		if !al.acquireLock(r) {
 			return
 		}
@@ -224,7 +228,7 @@ func (al *advisoryLocker) listChangedBodies(objects []*object, lock *wire.ShardL
 // hasPreparedWrite reports whether the last undecided write of o's body has a content that may be read.
 func hasPreparedWrite(o *object) bool {
 	last, _ := o.FindLastWrite()
-	return last != nil && !last.Owner.IsAborting && !last.Write.Delete && last.Write.Relocation == nil
+	return last != nil && !last.Owner.IsAborting && !last.Owner.IsOverdue && !last.Write.Delete && last.Write.Relocation == nil
 }
 
 // showPreparedWrite lets the next batch run while the previous one commits. It can commit only if the previous

@@ -1,13 +1,16 @@
 package participant
 
 import (
+	"strings"
+
 	"github.com/dalmoor-freight/qgraph/internal/base/prefetch"
 	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/participant/locktable"
 )
 
 // tickVotes acts on the chosen votes that lack a decision. It reports one to its coordinator if others have waited for
-// a tick, and recovers it after timeouts.Stall and its timeout extension.
+// a tick, and recovers it after timeouts.Stall and its timeout extension. It is then overdue.
 func (d *decider) tickVotes() {
 	now := d.executor.Process.Now
 	for _, v := range d.log.votes {
@@ -19,6 +22,9 @@ func (d *decider) tickVotes() {
 		if v.isDecideLogged {
 			continue
 		}
+		if now-v.votedAt > timeouts.Stall+v.timeoutExtension {
+			d.markOverdue(v)
+		}
 		if now >= v.recoverAt && !v.isRecovering {
 			v.isRecovering = d.host.Recover(recoveringVote{d, v})
 		}
@@ -29,6 +35,35 @@ func (d *decider) tickVotes() {
 			batch.ContendedRuns = append(batch.ContendedRuns, v.Run)
 		}
 	}
+}
+
+// markOverdue ends the use of the prepared writes of v and of its dependents. Each batch that ran on them would hold its other
+// objects until its own timeout, and then abort.
+func (d *decider) markOverdue(v *vote) {
+	if v.lockOwner.IsOverdue || v.isDecideLogged {
+		return
+	}
+	v.lockOwner.IsOverdue = true
+	d.requests.wakeWaiters(v.lockOwner)
+	for _, dependent := range v.dependents {
+		d.markOverdue(dependent)
+	}
+}
+
+// listOverdueKeys returns the keys of reads, whose objects are the first of objects, and of the further objects, which are
+// to be written, that an overdue vote locks. A client drops its copies of them. Its next transactions then wait in their
+// reads, where they hold no lock and delay no batch.
+func listOverdueKeys(objects []*object, reads []*wire.Read) (keys []string) {
+	for i, o := range objects {
+		access := locktable.Access{Mode: locktable.WriteBody}
+		if i < len(reads) {
+			access = locktable.NewReadAccess(reads[i].Counter)
+		}
+		if o.HasOverdueLock(access) {
+			keys = append(keys, strings.Clone(o.Key))
+		}
+	}
+	return keys
 }
 
 // recoveringVote implements UndecidedVote.

@@ -41,7 +41,7 @@ func (p *preparer) waitOrDie(r *request, found *conflict) {
 	}
 	found.Blocker.Data.isContended = true
 	p.scheduleTicks()
-	failure := p.requests.checkPending(found.Blocker)
+	failure := p.requests.checkPending(r, found.Blocker)
 	if failure == nil {
 		p.executor.Process.Counters.LockRefusals++
 		// Without its cached copies the rerun reads, and so waits for the lock without holding any.

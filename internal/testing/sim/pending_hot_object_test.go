@@ -46,7 +46,7 @@ func (c *depotCluster) startUpdatesOfBoth(first, second string, duration time.Du
 
 func TestPendingAttemptDoesNotBlockAnotherHotObject(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, checkSchedules(t, 4, func(isPending bool, idleTime time.Duration) error {
+	err := checkSchedules(t, 4, func(isPending bool, idleTime time.Duration) error {
 		const duration = 3 * time.Second
 		c := startClusterWithSeparateShards(t, configureMillisecondLatencies)
 		c.advance(idleTime)
@@ -61,7 +61,10 @@ func TestPendingAttemptDoesNotBlockAnotherHotObject(t *testing.T) {
 		updates := c.startUpdatesOfBoth(locked, other, duration)
 		c.advance(duration + c.streamTimeout)
 		return checkLatencies(updates, 500*time.Millisecond)
-	}))
+	})
+	if err != nil {
+		t.Error(err)
+	}
 }
 
 func configureMillisecondLatencies(c *config) {
@@ -79,7 +82,7 @@ func startClusterWithThreeSeparateShards(t *testing.T) *depotCluster {
 // In the control, the object is not hot when the attempt locks it.
 func TestUpdatesOfAHotObjectFailFastBehindAPendingAttempt(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, checkSchedules(t, 4, func(isHot bool, idleTime time.Duration) error {
+	err := checkSchedules(t, 4, func(isHot bool, idleTime time.Duration) error {
 		const duration, maxP90 = 2 * time.Second, 300 * time.Millisecond
 		c := startClusterWithSeparateShards(t, configureMillisecondLatencies)
 		c.advance(idleTime)
@@ -100,7 +103,10 @@ func TestUpdatesOfAHotObjectFailFastBehindAPendingAttempt(t *testing.T) {
 			return fmt.Errorf("the updates failed with a p90 of %v, the last with %q; expected ErrUnavailable within %v", p90, updates.lastError, maxP90)
 		}
 		return nil
-	}))
+	})
+	if err != nil {
+		t.Error(err)
+	}
 }
 
 // Each update writes a hot object on shard 0, and an object on shard 1 or on shard 2. In the control, those two kinds have

@@ -44,10 +44,15 @@ func (e *Entry[O, E]) FindDependency(owner *Owner[O, E]) *Owner[O, E] {
 		return nil
 	}
 	writer := last.Owner
-	if !writer.canBeDependency || writer.IsAborting || e.findPreparedIndex(owner) != writer.VoteIndex {
+	if !writer.canBeDependency || writer.IsAborting || writer.IsOverdue || e.findPreparedIndex(owner) != writer.VoteIndex {
 		return nil
 	}
 	return writer
+}
+
+// HasOverdueLock reports whether the lock of an overdue vote conflicts with access.
+func (e *Entry[O, E]) HasOverdueLock(access Access) bool {
+	return slices.ContainsFunc(e.Locks, func(lock Lock[O, E]) bool { return lock.Owner.IsOverdue && lock.ConflictsWith(access) })
 }
 
 // followsVote reports whether the requester's vote will depend on that of other, directly or through a chain. It then

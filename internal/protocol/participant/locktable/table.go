@@ -33,6 +33,9 @@ type Owner[O, E any] struct {
 	Version uint64
 	// IsAborting is set once the vote's abort is logged, after which no vote may depend on it.
 	IsAborting bool
+	// IsOverdue is set once the vote, or one that it depends on, has lacked a decision for longer than a failover takes.
+	// No further vote may depend on it.
+	IsOverdue bool
 
 	canDepend, canBeDependency bool
 
