@@ -9,7 +9,7 @@ import { findShard, limits } from "./keyspace.js";
 import type { TransactionState } from "./reads.js";
 import type { Run } from "./run.js";
 import * as wire from "./wire.js";
-import { changesBody } from "./writes.js";
+import { changesBody, listGroupChanges } from "./writes.js";
 
 const fullQueueBackoff = { firstMs: 1000, limitMs: 1000 };
 // A transaction without a contended key requests a lock after this many conflicts, or after one if it is this wide.
@@ -174,6 +174,7 @@ export class Locker {
       parts: parts.build(),
       contendedKeys,
       scans: reads.scans,
+      groups: listGroupChanges(writes.changes).map((change) => change.group),
       followedRefs: reads.listFollowedRefs(),
       priority,
       timeoutMs: requester.deadline.getTimeoutMs(),

@@ -43,6 +43,7 @@ type LockRequest struct {
 	QueueKey        string         `protobuf:"bytes,13,opt,name=queue_key,json=queueKey,proto3" json:"queue_key,omitempty"`                           // the key of the last redirect
 	MaxQueueDelayMs uint32         `protobuf:"varint,14,opt,name=max_queue_delay_ms,json=maxQueueDelayMs,proto3" json:"max_queue_delay_ms,omitempty"` // the longest wait for the grant; 0: as long as timeout_ms allows
 	Scans           []*ScanRequest `protobuf:"bytes,20,rep,name=scans,proto3" json:"scans,omitempty"`                                                 // the first page of each scan; the grant has them in Response.pages
+	Groups          []uint64       `protobuf:"fixed64,21,rep,packed,name=groups,proto3" json:"groups,omitempty"`                                      // the groups of the run's group changes
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -178,6 +179,13 @@ func (x *LockRequest) GetMaxQueueDelayMs() uint32 {
 func (x *LockRequest) GetScans() []*ScanRequest {
 	if x != nil {
 		return x.Scans
+	}
+	return nil
+}
+
+func (x *LockRequest) GetGroups() []uint64 {
+	if x != nil {
+		return x.Groups
 	}
 	return nil
 }
@@ -479,7 +487,7 @@ var File_qgraph_wire_v1_lock_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_lock_proto_rawDesc = "" +
 	"\n" +
-	"\x19qgraph/wire/v1/lock.proto\x12\x0eqgraph.wire.v1\x1a qgraph/wire/v1/transaction.proto\"\xb7\x04\n" +
+	"\x19qgraph/wire/v1/lock.proto\x12\x0eqgraph.wire.v1\x1a qgraph/wire/v1/transaction.proto\"\xcf\x04\n" +
 	"\vLockRequest\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x06R\x06member\x12*\n" +
 	"\x05parts\x18\x02 \x03(\v2\x14.qgraph.wire.v1.PartR\x05parts\x12%\n" +
@@ -499,7 +507,8 @@ const file_qgraph_wire_v1_lock_proto_rawDesc = "" +
 	"\x10follows_redirect\x18\f \x01(\bR\x0ffollowsRedirect\x12\x1b\n" +
 	"\tqueue_key\x18\r \x01(\tR\bqueueKey\x12+\n" +
 	"\x12max_queue_delay_ms\x18\x0e \x01(\rR\x0fmaxQueueDelayMs\x121\n" +
-	"\x05scans\x18\x14 \x03(\v2\x1b.qgraph.wire.v1.ScanRequestR\x05scans\"\x80\x01\n" +
+	"\x05scans\x18\x14 \x03(\v2\x1b.qgraph.wire.v1.ScanRequestR\x05scans\x12\x16\n" +
+	"\x06groups\x18\x15 \x03(\x06R\x06groups\"\x80\x01\n" +
 	"\vScannedPage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12/\n" +
 	"\x05range\x18\x02 \x01(\v2\x19.qgraph.wire.v1.RangeReadR\x05range\x12*\n" +

@@ -192,6 +192,9 @@ func (t *Tx) buildLockRequest(member uint64) *wire.Request {
 		if e.change.kind != changeNone || e.change.groupChange != nil || len(e.change.adds) > 0 && state.grantCount > 1 {
 			part.Writes = append(part.Writes, &wire.Write{Key: e.key})
 		}
+		if change := e.change.groupChange; change != nil {
+			request.Groups = append(request.Groups, change.Group)
+		}
 		if isContended(e) && len(request.ContendedKeys) < wire.MaxContendedKeys {
 			request.ContendedKeys = append(request.ContendedKeys, e.key)
 		}

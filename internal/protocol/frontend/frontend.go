@@ -55,6 +55,7 @@ type Frontend struct {
 	forwards  forwardTable
 	calls     callTable
 	catalogs  catalogCache
+	outages   outageTracker
 	locks     lockService
 	reads     readService
 	commits   commitService
@@ -84,9 +85,10 @@ func New(
 	h.forwards = forwardTable{process: state, links: links, byID: map[uint64]*forward{}}
 	h.calls = callTable{process: state, links: links, routes: routes, locator: &h.locator, sessions: &h.sessions}
 	h.catalogs = catalogCache{process: state, routes: routes, calls: &h.calls}
+	h.outages = outageTracker{process: state, routes: routes, catalogs: &h.catalogs, keyExpiries: map[string]time.Duration{}}
 	h.locks = lockService{
 		process: state, routes: routes, limits: &h.limits, calls: &h.calls, locator: &h.locator, sessions: &h.sessions,
-		placer: h.placer, byID: map[uint64]*advisoryLock{},
+		placer: h.placer, outages: &h.outages, byID: map[uint64]*advisoryLock{},
 		lockQueueTable: lockQueueTable{
 			lockQueues: map[lockQueueName]*lockQueue{}, waitersByName: map[waiterName]*lockRequest{},
 			lockStatistics: lockStatistics{byKey: map[string]*keyStatistics{}},
@@ -193,6 +195,7 @@ func (h *Frontend) Advance() {
 	h.placer.Advance()
 	h.advisor.chooseReceiver()
 	h.calls.advanceCalls()
+	h.outages.advanceOutage()
 	h.locks.advanceLocks()
 	h.reads.advanceViews()
 	h.waits.Advance(h.process.Now)

@@ -169,12 +169,20 @@ func (w *waitList) listLateRequests(now time.Duration) (late []*lockRequest) {
 	return late
 }
 
-// admitLockRequest returns nil if r may wait in q.
-func (ls *lockService) admitLockRequest(q *lockQueue, r *lockRequest) *wire.Failure {
-	for _, part := range r.Parts { // a transaction that cannot commit must not hold a lock
+// checkAvailability returns a failure if the transaction of r is unlikely to commit now. It must then hold no lock.
+func (ls *lockService) checkAvailability(r *lockRequest) *wire.Failure {
+	for _, part := range r.Parts {
 		if ls.routes.FindLeader(part.Shard) == 0 {
 			return wire.NewFailure(wire.Code_CODE_RETRY, "shard %d has no leader", part.Shard)
 		}
+	}
+	return ls.outages.current.Load().checkLockRequest(r.LockRequest)
+}
+
+// admitLockRequest returns nil if r may wait in q.
+func (ls *lockService) admitLockRequest(q *lockQueue, r *lockRequest) *wire.Failure {
+	if failure := ls.checkAvailability(r); failure != nil {
+		return failure
 	}
 	w := &q.statistics.waitList
 	isTooLong := w.isOverloaded && w.exceedsWait(r, w.findIndex(r)-w.suspendedCount, -1, ls.process.Now)
@@ -188,23 +196,15 @@ func (ls *lockService) admitLockRequest(q *lockQueue, r *lockRequest) *wire.Fail
 	return wire.NewLockQueueFailure(q.key, len(w.waiters), !isTooLong)
 }
 
-// refuseBlockedMembers passes failure, which may be nil, to the members of lock that use one of its stale keys, and reports whether
-// there was one. An overdue attempt locks those objects, so each such member would fail its whole batch.
-func (ls *lockService) refuseBlockedMembers(lock *advisoryLock, failure *wire.Failure) (hasRefused bool) {
+// refuseBlockedMembers refuses the members of lock that fail checkAvailability, and reports whether there was one.
+func (ls *lockService) refuseBlockedMembers(lock *advisoryLock) (hasRefused bool) {
 	for _, member := range lock.members {
-		if keys := slices.DeleteFunc(slices.Clone(failure.GetStaleKeys()), member.lacksKey); len(keys) > 0 {
-			ls.answerLockRequest(member, &wire.Response{Failure: &wire.Failure{Code: failure.Code, Message: failure.Message, StaleKeys: keys}})
+		if failure := ls.checkAvailability(member); failure != nil {
+			ls.answerLockRequest(member, &wire.Response{Failure: failure})
 			hasRefused = true
 		}
 	}
 	return hasRefused
-}
-
-func (r *lockRequest) lacksKey(key string) bool {
-	return !slices.ContainsFunc(r.Parts, func(part *wire.Part) bool {
-		return slices.ContainsFunc(part.Reads, func(read *wire.Read) bool { return read.Key == key }) ||
-			slices.ContainsFunc(part.Writes, func(write *wire.Write) bool { return write.Key == key })
-	})
 }
 
 // refuseLateRequests runs once per tick for each w.
@@ -236,11 +236,16 @@ func (ls *lockService) withdrawRequest(r *lockRequest) {
 	ls.refuseLockRequest(r)
 }
 
-// removeExpiredRequests precedes a step of the lock of q. It refuses the next members that have expired, or have no client.
+// removeExpiredRequests precedes a step of the lock of q. It refuses the next members that have expired, have no client,
+// or are affected by an outage that has begun since their arrival.
 func (ls *lockService) removeExpiredRequests(q *lockQueue) {
 	for index := 0; index < min(len(q.requests), maxBatchMembers); {
 		if r := q.requests[index]; q.session.isClosed || r.isExpired(ls.process.Now) {
 			ls.refuseLockRequest(r)
+		} else if ls.outages.current.Load() == nil {
+			index++
+		} else if failure := ls.checkAvailability(r); failure != nil {
+			ls.answerLockRequest(r, &wire.Response{Failure: failure})
 		} else {
 			index++
 		}

@@ -41,6 +41,7 @@ type lockService struct {
 	locator  *locator
 	sessions *sessionTable
 	placer   *affinity.Placer
+	outages  *outageTracker
 
 	lockQueueTable
 	byID        map[uint64]*advisoryLock
@@ -145,6 +146,7 @@ func (ls *lockService) startLockStep(lock *advisoryLock, calls []call, done func
 			}
 			return
 		}
+		ls.outages.recordRefusal(response.Failure)
 		for _, redirect := range response.Redirects {
 			if lock.movedKeys == nil {
 				lock.movedKeys = map[string]uint32{}
@@ -208,7 +210,7 @@ func (ls *lockService) lockAllParts(lock *advisoryLock) {
 		switch {
 		case response.Failure.GetCode() == wire.Code_CODE_LOCKED:
 			ls.restartLock(lock, response.Failure)
-		case ls.refuseBlockedMembers(lock, response.Failure):
+		case response.Failure != nil && ls.refuseBlockedMembers(lock):
 			ls.startLock(lock.queue, 0)
 		case response.Failure == nil && len(response.Redirects) > 0 && lock.restartCount < maxRedirects:
 			lock.restartCount++

@@ -2,6 +2,7 @@ package node
 
 import (
 	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
+	"github.com/dalmoor-freight/qgraph/internal/base/rwset"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/scheduler"
 )
@@ -41,6 +42,11 @@ func (n *Node) FindVotedVersion(shard uint32, keyHash uint64) uint64 {
 // InspectCall implements callworker.Replicas. It too may be called from any goroutine.
 func (n *Node) InspectCall(shard uint32, id wire.AttemptID) (isLeader, isRefused bool) {
 	return n.shards.InspectCall(shard, id)
+}
+
+// IsBlockedByOutage implements callworker.Replicas. It too may be called from any goroutine.
+func (n *Node) IsBlockedByOutage(accesses []rwset.Access) bool {
+	return n.frontend.IsBlockedByOutage(accesses)
 }
 
 // GetCallLoad implements callworker.Replicas. It too may be called from any goroutine.

@@ -95,7 +95,7 @@ func (al *advisoryLocker) evaluateLock(r *request) {
 	}
 	if len(response.Redirects) == 0 {
 		if keys := listOverdueKeys(r.lockOwner.Entries, reads); len(keys) > 0 { // its other objects would be idle while it waits
-			al.requests.refuse(r, &wire.Failure{Code: wire.Code_CODE_RETRY, Message: "an overdue attempt holds a lock", StaleKeys: keys})
+			al.requests.refuse(r, wire.NewOverdueFailure(keys))
 			return
 		}
 		if !al.acquireLock(r) {

@@ -152,8 +152,8 @@ func (q *requestQueue) checkPending(r *request, blocker *lockOwner) *wire.Failur
 	}
 	failure := wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "an object on shard %d is locked by attempt %v, which is pending on shards %v",
 		q.number, q.discloseAttemptID(v), v.Participants[:min(len(v.Participants), 16)])
-	if reads := r.prepare.GetPart().GetReads(); len(reads) > 0 {
-		failure.StaleKeys = listOverdueKeys(r.lockOwner.Entries[:len(reads)], reads)
+	if r.prepare != nil {
+		failure.StaleKeys = r.listOverdueKeys()
 	}
 	return failure
 }

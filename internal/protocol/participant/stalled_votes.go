@@ -1,8 +1,10 @@
 package participant
 
 import (
+	"slices"
 	"strings"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/index"
 	"github.com/dalmoor-freight/qgraph/internal/base/prefetch"
 	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -64,6 +66,13 @@ func listOverdueKeys(objects []*object, reads []*wire.Read) (keys []string) {
 		}
 	}
 	return keys
+}
+
+// listOverdueKeys returns the keys that the Prepare r reads or writes, and that an overdue vote locks. It omits index entries,
+// which its client has not named.
+func (r *request) listOverdueKeys() []string {
+	part := r.prepare.Part
+	return slices.DeleteFunc(listOverdueKeys(r.lockOwner.Entries[:len(part.Reads)+len(part.Writes)], part.Reads), index.IsEntryKey)
 }
 
 // recoveringVote implements UndecidedVote.

@@ -35,13 +35,17 @@ func (p *preparer) waitOrDie(r *request, found *conflict) {
 			}
 		}
 	}
-	if !found.MustDie {
+	delaysOthers := found.HasOtherShards || wire.IsQueuePriority(r.prepare.Priority)
+	if !found.MustDie && (!found.Blocker.IsOverdue || !delaysOthers) {
 		p.requests.waitFor(r, found.Blocker)
 		return
 	}
 	found.Blocker.Data.isContended = true
 	p.scheduleTicks()
 	failure := p.requests.checkPending(r, found.Blocker)
+	if failure == nil && found.Blocker.IsOverdue {
+		failure = wire.NewOverdueFailure(r.listOverdueKeys())
+	}
 	if failure == nil {
 		p.executor.Process.Counters.LockRefusals++
 		// Without its cached copies the rerun reads, and so waits for the lock without holding any.

@@ -96,6 +96,18 @@ func (t *Table) CheckAvailability(shard uint32) *wire.Failure {
 	return failure
 }
 
+// ListDownShards returns, in ascending order, the shards whose leader FindLeader has missed, and that are in no ordinary
+// failover: a majority of their replicas is unreachable, or they have had no leader for timeouts.Stall.
+func (t *Table) ListDownShards() (shards []uint32) {
+	for _, shard := range t.missing {
+		if !t.isRoutable(shard) && (t.process.Now-t.entries[shard].missingSince > timeouts.Stall || t.ListUnreachableMajority(shard) != nil) {
+			shards = append(shards, shard)
+		}
+	}
+	slices.Sort(shards)
+	return shards
+}
+
 func (t *Table) hasRoutableShard() bool {
 	return slices.ContainsFunc(t.targets, func(known target) bool { return known.leader != 0 && t.links.IsAlive(known.leader) })
 }

@@ -169,6 +169,14 @@ func (s *Sequencer) Remove(t *Transaction, now time.Duration) {
 	s.advanceQueue(s.leaveQueue(t))
 }
 
+// Detach ends the part of the Sequencer in t, whose run would fail any batch.
+func (s *Sequencer) Detach(t *Transaction, now time.Duration) {
+	s.now = now
+	q := t.getQueue()
+	s.finish(t, Detached)
+	s.advanceQueue(q)
+}
+
 // FinishRun takes the read and write sets of a run of t, and the committed items that it has fetched.
 func (s *Sequencer) FinishRun(t *Transaction, accesses []rwset.Access, fetched []*wire.Item, now time.Duration) {
 	s.now, t.Accesses = now, accesses

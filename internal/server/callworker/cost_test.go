@@ -37,6 +37,7 @@ func (*idleServer) GetMonotonicTime() time.Duration                 { return tim
 func (*idleServer) GetClusterTime() uint64                          { return 1 }
 func (*idleServer) DrawRandom() uint64                              { return 1 }
 func (*idleServer) FindVotedVersion(uint32, uint64) uint64          { return 0 }
+func (*idleServer) IsBlockedByOutage([]txn.Access) bool             { return false }
 func (*idleServer) InspectCall(uint32, wire.AttemptID) (bool, bool) { return true, false }
 func (*idleServer) ChargeResponse(int) error                        { return nil }
 func (*idleServer) ChargeCopy(int) error                            { return nil }

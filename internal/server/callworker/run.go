@@ -27,6 +27,7 @@ func (r *run) execute(ctx context.Context) (next *run) {
 	q, t := r.queue, &r.call.sequenced
 	isTaken := q.worker.runTransaction(ctx, r.call, r)
 	r.hasTurn.Store(false)
+	isBlocked := q.worker.replicas.IsBlockedByOutage(r.accesses)
 	now := q.lock()
 	defer q.unlock()
 	switch q.takesNextRun = true; {
@@ -35,6 +36,8 @@ func (r *run) execute(ctx context.Context) (next *run) {
 	case r.fetch != nil:
 		q.sequencer.DeferRun(t, now)
 		q.worker.startTask(r.finishRead)
+	case isBlocked:
+		q.sequencer.Detach(t, now)
 	default:
 		t.ResultBytes, t.RunTime = len(r.call.result), min(r.call.longestRunTime, txn.MaxSequencedRunTime)
 		q.sequencer.FinishRun(t, r.accesses, r.fetched, now)

@@ -35,6 +35,8 @@ type Replicas interface {
 	FindVotedVersion(shard uint32, keyHash uint64) uint64
 	// InspectCall reports whether the server leads shard, and whether that is known to refuse the call id.
 	InspectCall(shard uint32, id wire.AttemptID) (isLeader, isRefused bool)
+	// IsBlockedByOutage reports whether a commit of accesses would need a shard that is down, or an overdue attempt's object.
+	IsBlockedByOutage(accesses []txn.Access) bool
 	GetCallLoad() scheduler.CallLoad
 }
 

@@ -61,6 +61,7 @@ func (*emptyServer) GetClusterTime() uint64                          { return 1 
 func (*emptyServer) DrawRandom() uint64                              { return 1 }
 func (*emptyServer) FindVotedVersion(uint32, uint64) uint64          { return 0 }
 func (*emptyServer) GetCallLoad() scheduler.CallLoad                 { return scheduler.CallLoad{} }
+func (*emptyServer) IsBlockedByOutage([]txn.Access) bool             { return false }
 func (*emptyServer) InspectCall(uint32, wire.AttemptID) (bool, bool) { return true, false }
 
 func (*emptyServer) ReadConcurrently(uint32, string, uint64, uint64, *buffer.Arena, *wire.Item) bool {

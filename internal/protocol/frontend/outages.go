@@ -1,0 +1,170 @@
+package frontend
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/index"
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/rwset"
+	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/nodestate"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/route"
+)
+
+// A batch commits as one attempt, so one member that cannot commit fails all others. A transaction that needs a shard
+// that is down, or an object that an overdue attempt locks, therefore joins no batch. It commits alone and without an
+// advisory lock, and so finds its own error (journal/lost-shard-blocks-hot-objects.md).
+
+const (
+	// overdueKeyLifetime counts from the last refusal that has named the key.
+	overdueKeyLifetime = timeouts.Stall
+	maxOverdueKeys     = 4096
+)
+
+// outage is what a transaction cannot use at present. It is immutable.
+type outage struct {
+	shardCount  uint32
+	downShards  []uint32 // ascending
+	overdueKeys []string // ascending
+	catalog     *index.Catalog
+	// downIndexes have a partition on one of downShards.
+	downIndexes []*index.Index
+}
+
+// outageTracker publishes the current outage to all goroutines.
+type outageTracker struct {
+	process  *nodestate.State
+	routes   *route.Table
+	catalogs *catalogCache
+
+	current     atomic.Pointer[outage] // nil if there is none
+	keyExpiries map[string]time.Duration
+}
+
+// recordRefusal takes the failure, which may be nil, of a commit or of a request for an advisory lock.
+func (t *outageTracker) recordRefusal(failure *wire.Failure) {
+	keyCount := len(t.keyExpiries)
+	for _, key := range failure.ListOverdueKeys() {
+		if _, found := t.keyExpiries[key]; found || len(t.keyExpiries) < maxOverdueKeys {
+			t.keyExpiries[strings.Clone(key)] = t.process.Now + overdueKeyLifetime
+		}
+	}
+	if len(t.keyExpiries) > keyCount {
+		t.publishOutage(t.routes.ListDownShards())
+	}
+}
+
+// advanceOutage runs once per tick.
+func (t *outageTracker) advanceOutage() {
+	keyCount, shards, last := len(t.keyExpiries), t.routes.ListDownShards(), t.current.Load()
+	maps.DeleteFunc(t.keyExpiries, func(_ string, expiresAt time.Duration) bool { return t.process.Now >= expiresAt })
+	if last == nil && len(shards) > 0 ||
+		last != nil && (len(t.keyExpiries) < keyCount || !slices.Equal(shards, last.downShards) || last.catalog != t.catalogs.current) {
+		t.publishOutage(shards)
+	}
+}
+
+func (t *outageTracker) publishOutage(downShards []uint32) {
+	if len(downShards)+len(t.keyExpiries) == 0 {
+		t.current.Store(nil)
+		return
+	}
+	next := &outage{
+		shardCount: uint32(len(t.process.Layout.Shards)), downShards: downShards,
+		overdueKeys: slices.Sorted(maps.Keys(t.keyExpiries)), catalog: t.catalogs.current,
+	}
+	for _, x := range next.catalog.ListIndexes() {
+		if len(downShards) > 0 && slices.ContainsFunc(x.ListPartitionPrefixes(), next.isDirectoryDown) {
+			next.downIndexes = append(next.downIndexes, x)
+		}
+	}
+	t.current.Store(next)
+}
+
+func (o *outage) isShardDown(shard uint32) bool {
+	_, found := slices.BinarySearch(o.downShards, shard)
+	return found
+}
+
+func (o *outage) isDirectoryDown(key string) bool {
+	return o.isShardDown(keyspace.FindShard(key, o.shardCount))
+}
+
+func (o *outage) isGroupDown(group uint64) bool {
+	return group != 0 && o.isShardDown(keyspace.FindGroupShard(group, o.shardCount))
+}
+
+func (o *outage) isKeyOverdue(key string) bool {
+	_, found := slices.BinarySearch(o.overdueKeys, key)
+	return found
+}
+
+func (o *outage) hasDownIndex(key string) bool {
+	return slices.ContainsFunc(o.downIndexes, func(x *index.Index) bool { return x.CoversKey(key) })
+}
+
+// checkLockRequest returns a failure if request should get no lock because of o, which may be nil.
+//
+// The request does not tell whether the commit needs an index partition, a group's shard or a directory. A commit does,
+// and is refused at once if that shard is down. So a conflict of a commit without a lock shows that it needs none.
+func (o *outage) checkLockRequest(request *wire.LockRequest) *wire.Failure {
+	if o == nil {
+		return nil
+	}
+	var overdueKeys []string
+	mayNeedDownShard := slices.ContainsFunc(request.Groups, o.isGroupDown)
+	for _, part := range request.Parts {
+		for _, read := range part.Reads {
+			if o.isKeyOverdue(read.Key) {
+				overdueKeys = append(overdueKeys, read.Key)
+			}
+		}
+		for _, write := range part.Writes {
+			if o.isKeyOverdue(write.Key) {
+				overdueKeys = append(overdueKeys, write.Key)
+			}
+			mayNeedDownShard = mayNeedDownShard || o.isDirectoryDown(write.Key) || o.hasDownIndex(write.Key)
+		}
+	}
+	switch hasConflictWithoutLock := request.ConflictCount > request.GrantCount; {
+	case len(overdueKeys) > 0:
+		return wire.NewOverdueFailure(overdueKeys)
+	case mayNeedDownShard && !hasConflictWithoutLock:
+		return wire.NewFailure(wire.Code_CODE_LOCKED, "the commit may need one of %d shards that are down", len(o.downShards))
+	}
+	return nil
+}
+
+// blocksAccess reports whether a commit with access is likely to fail because of o.
+func (o *outage) blocksAccess(access *rwset.Access) bool {
+	needsDirectory := access.IsDelete || access.GroupChange != nil
+	if o.isShardDown(access.Shard) || o.isKeyOverdue(access.Key) || o.isGroupDown(access.GroupChange.GetGroup()) ||
+		needsDirectory && o.isDirectoryDown(access.Key) {
+		return true
+	}
+	if !access.IsPut && !access.IsDelete || !o.hasDownIndex(access.Key) {
+		return false
+	}
+	if access.Previous == nil { // the entries that it removes are not known
+		return true
+	}
+	changes, _ := o.catalog.DeriveChanges(access.Key, *access.Previous, wire.Body{Content: access.Content, Exists: access.IsPut})
+	return slices.ContainsFunc(changes.Added, o.isDirectoryDown) || slices.ContainsFunc(changes.Removed, o.isDirectoryDown)
+}
+
+// IsBlockedByOutage reports whether a commit of accesses is likely to need a shard that is down, or an object that an overdue
+// attempt locks. Any goroutine may call it.
+func (h *Frontend) IsBlockedByOutage(accesses []rwset.Access) bool {
+	o := h.outages.current.Load()
+	for i := 0; o != nil && i < len(accesses); i++ {
+		if o.blocksAccess(&accesses[i]) {
+			return true
+		}
+	}
+	return false
+}
