@@ -117,7 +117,6 @@ func (cs *commitService) startCommit(op *operation, commit *wire.Commit, plan re
 func (cs *commitService) finishCommit(op *operation, outcome *wire.Response) {
 	pending, response := &op.commit, &op.group.response
 	cs.routes.Unpark(&pending.parking)
-	cs.locks.outages.recordRefusal(outcome.Failure)
 	if outcome.Failure == nil {
 		cs.locks.countTurn(pending.lock, &cs.process.Counters.LockTurnCommits)
 	} else {

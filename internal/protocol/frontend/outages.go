@@ -46,7 +46,7 @@ type outageTracker struct {
 	keyExpiries map[string]time.Duration
 }
 
-// recordRefusal takes the failure, which may be nil, of a commit or of a request for an advisory lock.
+// recordRefusal takes the failure, which may be nil, of any request.
 func (t *outageTracker) recordRefusal(failure *wire.Failure) {
 	keyCount := len(t.keyExpiries)
 	for _, key := range failure.ListOverdueKeys() {
@@ -57,6 +57,16 @@ func (t *outageTracker) recordRefusal(failure *wire.Failure) {
 	if len(t.keyExpiries) > keyCount {
 		t.publishOutage(t.routes.ListDownShards())
 	}
+}
+
+// translateLockedRead takes the response to a read under an advisory lock. It turns a refusal because of an overdue attempt
+// into a conflict, at which the client releases the lock instead of repeating the read.
+func translateLockedRead(response *wire.Response) *wire.Response {
+	failure := response.Failure
+	if failure.GetCode() != wire.Code_CODE_RETRY || len(failure.StaleKeys) == 0 {
+		return response
+	}
+	return &wire.Response{Failure: &wire.Failure{Code: wire.Code_CODE_LOCKED, Message: failure.Message, StaleKeys: failure.StaleKeys}}
 }
 
 // advanceOutage runs once per tick.

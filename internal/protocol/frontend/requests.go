@@ -202,6 +202,9 @@ func (h *Frontend) finish(op *operation, response *wire.Response) {
 	if h.commits.releaseMoveLocks(op.moveLocks, nil); op.lock != nil {
 		h.locks.finishLockedRequest(op.lock, op.isCommit, response.Failure)
 	}
+	if h.outages.recordRefusal(response.Failure); op.lock != nil && !op.isCommit {
+		response = translateLockedRead(response)
+	}
 	if op.moves != nil {
 		h.finishMoves(op.moves, response.Failure)
 		return

@@ -2,6 +2,7 @@ package participant
 
 import (
 	"cmp"
+	"strings"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -70,7 +71,7 @@ func (ir *itemReader) evaluateRead(r *request) {
 			continue // the run has an advisory lock, or will request one
 		}
 		if blocker := o.FindUndecidedWrite(counter, barrier); blocker != nil && !isOmitted(read, o) {
-			ir.requests.waitFor(r, blocker)
+			ir.waitForWriter(r, o, blocker)
 			return
 		}
 	}
@@ -83,6 +84,15 @@ func (ir *itemReader) evaluateRead(r *request) {
 		}
 		ir.sendItems(r)
 		ir.requests.finish(r)
+	}
+}
+
+// waitForWriter makes the read r of o wait for writer. It refuses r if writer is overdue and r's transaction holds advisory locks.
+func (ir *itemReader) waitForWriter(r *request, o *object, writer *lockOwner) {
+	if writer.IsOverdue && r.message.Read.Transaction != 0 {
+		ir.requests.refuseAsOverdue(r, writer, []string{strings.Clone(o.Key)})
+	} else {
+		ir.requests.waitFor(r, writer)
 	}
 }
 

@@ -1,6 +1,7 @@
 package participant
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -135,7 +136,7 @@ func (q *requestQueue) runRequests() {
 
 // waitFor parks r until blocker changes, or refuses r if blocker is a pending attempt.
 func (q *requestQueue) waitFor(r *request, blocker *lockOwner) {
-	if failure := q.checkPending(r, blocker); failure != nil {
+	if failure := q.checkPending(blocker); failure != nil {
 		q.refuse(r, failure)
 		return
 	}
@@ -144,18 +145,20 @@ func (q *requestQueue) waitFor(r *request, blocker *lockOwner) {
 	blocker.Data.waiters = append(blocker.Data.waiters, r)
 }
 
-// checkPending fails r fast if blocker is a vote that has been undecided for timeouts.Outage and its timeout extension.
-func (q *requestQueue) checkPending(r *request, blocker *lockOwner) *wire.Failure {
-	v := blocker.Data.vote
-	if v == nil || q.executor.Process.Now-v.votedAt <= timeouts.Outage+v.timeoutExtension {
-		return nil
+// refuseAsOverdue refuses r, which needs the objects with keys that the overdue vote blocker locks.
+func (q *requestQueue) refuseAsOverdue(r *request, blocker *lockOwner, keys []string) {
+	failure := cmp.Or(q.checkPending(blocker), wire.NewOverdueFailure(nil))
+	failure.StaleKeys = keys
+	q.refuse(r, failure)
+}
+
+// checkPending fails fast if blocker is a vote that has been undecided for timeouts.Outage and its timeout extension.
+func (q *requestQueue) checkPending(blocker *lockOwner) *wire.Failure {
+	if v := blocker.Data.vote; v != nil && q.executor.Process.Now-v.votedAt > timeouts.Outage+v.timeoutExtension {
+		return wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "an object on shard %d is locked by attempt %v, which is pending on shards %v",
+			q.number, q.discloseAttemptID(v), v.Participants[:min(len(v.Participants), 16)])
 	}
-	failure := wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "an object on shard %d is locked by attempt %v, which is pending on shards %v",
-		q.number, q.discloseAttemptID(v), v.Participants[:min(len(v.Participants), 16)])
-	if r.prepare != nil {
-		failure.StaleKeys = r.listOverdueKeys()
-	}
-	return failure
+	return nil
 }
 
 // discloseAttemptID returns the ID of v as other clients may see it: redacted, unless the retaining shard has chosen v (S16).

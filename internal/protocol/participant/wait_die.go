@@ -35,17 +35,18 @@ func (p *preparer) waitOrDie(r *request, found *conflict) {
 			}
 		}
 	}
-	delaysOthers := found.HasOtherShards || wire.IsQueuePriority(r.prepare.Priority)
-	if !found.MustDie && (!found.Blocker.IsOverdue || !delaysOthers) {
+	// Its wait would keep objects on other shards locked, or a hot object's queue idle.
+	if found.Blocker.IsOverdue && (found.HasOtherShards || wire.IsQueuePriority(r.prepare.Priority)) {
+		p.requests.refuseAsOverdue(r, found.Blocker, r.listOverdueKeys())
+		return
+	}
+	if !found.MustDie {
 		p.requests.waitFor(r, found.Blocker)
 		return
 	}
 	found.Blocker.Data.isContended = true
 	p.scheduleTicks()
-	failure := p.requests.checkPending(r, found.Blocker)
-	if failure == nil && found.Blocker.IsOverdue {
-		failure = wire.NewOverdueFailure(r.listOverdueKeys())
-	}
+	failure := p.requests.checkPending(found.Blocker)
 	if failure == nil {
 		p.executor.Process.Counters.LockRefusals++
 		// Without its cached copies the rerun reads, and so waits for the lock without holding any.

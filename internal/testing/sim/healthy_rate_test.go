@@ -30,101 +30,127 @@ func runOnDepot(c *caller, depot string, isCall bool, function func(*txn.Tx) err
 	return err
 }
 
-// startDepotLoop is startClosedLoop for workers that share c.loadClients.
-func (c *depotCluster) startDepotLoop(depot string, isCall bool, workerCount int, end time.Duration, draw func() func(*txn.Tx) error) *stream {
-	result := &stream{name: fmt.Sprintf("%s (calls: %t)", depot, isCall)}
-	for worker := range workerCount {
-		c.startTask(func(running *task) {
-			for start := c.now; start < end && !running.isStopped; start = c.now {
-				if err := runOnDepot(&caller{c.loadClients[worker%len(c.loadClients)], running, hotTimeout}, depot, isCall, draw()); err != nil {
-					result.errorLatencies, result.lastError = append(result.errorLatencies, c.now-start), err
+// depotLoad sends updates or calls on one hot depot of shard 0.
+type depotLoad struct {
+	*depotCluster
+	depot  string
+	isCall bool
+}
+
+// startTransactions starts rate transactions a second for duration. Each rewrites the depot, and then runs a function from draw.
+func (l depotLoad) startTransactions(rate int, duration time.Duration, draw func() func(*txn.Tx) error) *stream {
+	result := &stream{name: l.depot}
+	for at := l.now; at < l.now+duration; at += time.Second / time.Duration(rate) {
+		l.runAt(at, func() {
+			l.startTask(func(running *task) {
+				function := draw()
+				err := runOnDepot(&caller{drawElement(l.random, l.loadClients...), running, hotTimeout}, l.depot, l.isCall, func(tx *txn.Tx) error {
+					return errors.Join(rewriteObjects([]string{l.depot})(tx), function(tx))
+				})
+				if err != nil {
+					result.errorLatencies, result.lastError = append(result.errorLatencies, l.now-at), err
 				} else {
-					result.latencies = append(result.latencies, c.now-start)
+					result.latencies = append(result.latencies, l.now-at)
 				}
-			}
+			})
 		})
 	}
 	return result
 }
 
-// Two hot depots on shard 0 get updates and calls from closed loops, with trucks on shard 2. The same clients send transactions
-// on those depots that also need shard 1, or an object that a pending attempt locks.
+var slotIndex = &wire.IndexDefinition{Name: "slot", Prefix: "slot/", Fields: []string{"slot"}, PartitionCount: 16, IsUnique: true}
+
+func (c *depotCluster) drawKey(prefix string, shard uint32) string {
+	return c.findKeyWithPrefix(fmt.Sprint(prefix, c.random.Uint64()), shard)
+}
+
+// drawSlotCreation returns a function that creates an object on shard 2, whose entry in slotIndex is on entryShard.
+func (c *depotCluster) drawSlotCreation(entryShard uint32) func(*txn.Tx) error {
+	key, slot := c.drawKey("slot/", 2), c.random.Uint32()
+	for c.listPartitionShards(1, slotIndex, fmt.Sprint(slot))[0] != entryShard {
+		slot++
+	}
+	return func(tx *txn.Tx) error {
+		_, err := tx.GetMany(key)
+		return errors.Join(err, tx.Put(key, fmt.Appendf(nil, `{"slot": %d}`, slot)))
+	}
+}
+
+// outageCase is a way in which a transaction can need the lost shard 1.
+type outageCase struct {
+	draw              func(*depotCluster) func(*txn.Tx) error
+	hasPendingAttempt bool // which locks findKey(2)
+}
+
+var outageCases = map[string]outageCase{
+	"read": {draw: func(c *depotCluster) func(*txn.Tx) error { return rewriteObjects([]string{c.drawKey("truck", 1)}) }},
+	"blind write": {draw: func(c *depotCluster) func(*txn.Tx) error {
+		key := c.drawKey("truck", 1)
+		return func(tx *txn.Tx) error { return tx.Put(key, nil) }
+	}},
+	"group": {draw: func(c *depotCluster) func(*txn.Tx) error {
+		key := c.drawKey("truck", 2)
+		return func(tx *txn.Tx) error { return errors.Join(tx.Put(key, nil), tx.SetGroup(key, c.findGroup(1))) }
+	}},
+	"index entry": {draw: func(c *depotCluster) func(*txn.Tx) error { return c.drawSlotCreation(1) }},
+	"read of a locked object": {hasPendingAttempt: true, draw: func(c *depotCluster) func(*txn.Tx) error {
+		return rewriteObjects([]string{c.findKey(2)})
+	}},
+	"blind write of a locked object": {hasPendingAttempt: true, draw: func(c *depotCluster) func(*txn.Tx) error {
+		return func(tx *txn.Tx) error { return tx.Put(c.findKey(2), nil) }
+	}},
+}
+
+// One hot depot gets updates, and another calls, each of which also creates an indexed object. One in ten of them needs shard 1.
+// The count of commits starts at the failure, and so includes its detection.
 func TestHotObjectsKeepTheirRateWhileAnotherShardHasNoMajority(t *testing.T) {
 	t.Parallel()
-	const period, failingRate = time.Second, 50
-	for _, need := range []string{"read", "blind write", "group", "locked read", "locked blind write"} {
-		t.Run(need, func(t *testing.T) {
+	const healthyRate, failingRate, warmUpTime, duration = 450, 50, 300 * time.Millisecond, 2500 * time.Millisecond
+	for name, test := range outageCases {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startClusterWithThreeSeparateShards(t)
 			c.sentCalls = map[uint64]*sentCall{}
 			for range 4 {
 				c.loadClients = append(c.loadClients, c.addClient(1<<20))
 			}
-			drawKey := func(shard uint32) string { return c.findKeyWithPrefix(fmt.Sprint("truck", c.random.Uint64()), shard) }
-			lockedKey, end := c.findKey(2), c.now+6*period+200*time.Millisecond
-			drawFailing := func(depot string) func(*txn.Tx) error {
-				lostKey, truck := drawKey(1), drawKey(2)
-				return func(tx *txn.Tx) error {
-					err := rewriteObjects([]string{depot})(tx)
-					switch need {
-					case "read":
-						return errors.Join(err, rewriteObjects([]string{lostKey})(tx))
-					case "blind write":
-						return errors.Join(err, tx.Put(lostKey, nil))
-					case "group":
-						return errors.Join(err, tx.Put(truck, nil), tx.SetGroup(truck, c.findGroup(1)))
-					case "locked read":
-						return errors.Join(err, rewriteObjects([]string{lockedKey})(tx))
-					}
-					return errors.Join(err, tx.Put(lockedKey, nil))
-				}
+			(&indexAdministration{simulation: c.simulation, pageSize: 4}).runToCompletion("the build", &wire.IndexRequest{Create: slotIndex.CloneVT()})
+			if err := c.runTransaction(c.servers[9:], hotTimeout, c.putValue("0", 2)); err != nil { // so that the coordinator has the catalog
+				t.Fatal(err)
 			}
-			var loops []*stream
-var isPaused bool
-var lastErr error
-			for _, isCall := range []bool{false, true} {
-				depot := c.findKeyWithPrefix(fmt.Sprint("depot", isCall), 0)
-				loops = append(loops, c.startDepotLoop(depot, isCall, 32, end, func() func(*txn.Tx) error {
-					return rewriteObjects([]string{depot, drawKey(2)})
-				}))
-				for at := c.now; at < end; at += time.Second / failingRate {
-					c.runAt(at, func() {
-						c.startTask(func(running *task) {
-							if isPaused {return}
-lastErr = runOnDepot(&caller{drawElement(c.random, c.loadClients...), running, hotTimeout}, depot, isCall, drawFailing(depot))
-						})
-					})
-				}
+			loads := []depotLoad{{c, c.findKeyWithPrefix("updated", 0), false}, {c, c.findKeyWithPrefix("called", 0), true}}
+			drawHealthy := func() func(*txn.Tx) error { return c.drawSlotCreation(drawElement[uint32](c.random, 0, 2)) }
+			drawFailing := func() func(*txn.Tx) error { return test.draw(c) }
+			for _, load := range loads {
+				load.startTransactions(healthyRate, warmUpTime, drawHealthy)
+				load.startTransactions(failingRate, warmUpTime/2, drawFailing)
 			}
-			countCommits := func() (counts []int) {
-				for _, loop := range loops {
-					counts = append(counts, -len(loop.latencies))
-				}
-				c.advance(period)
-				for i, loop := range loops {
-					counts[i] += len(loop.latencies)
-				}
-				return counts
-			}
-			c.advance(period)
-			before := countCommits()
-			isPaused = true
-			c.advance(100*time.Millisecond)
-			c.pauseMajority(time.Hour)
-			if need[0] == 'l' {
+			c.advance(warmUpTime)
+			if c.pauseMajority(time.Hour); test.hasPendingAttempt {
 				c.startRawCommit(c.servers[9], nil, map[int]string{1: "1", 2: "1"})
 				c.advance(20 * time.Millisecond)
 				c.killServer(c.servers[9], false, time.Hour)
 			}
-			isPaused = false
-			for second := range 4 {
-				during := countCommits()
-				t.Log(second, before, during, c.sumCounter("expired_locks"))
+			var healthy, failing []*stream
+			for _, load := range loads {
+				healthy = append(healthy, load.startTransactions(healthyRate, duration, drawHealthy))
+				failing = append(failing, load.startTransactions(failingRate, duration, drawFailing))
+			}
+			c.advance(duration)
+			for _, result := range healthy {
+				if expected := int(0.9 * healthyRate * duration.Seconds()); len(result.latencies) < expected {
+					t.Errorf("%s: %d commits in %v, expected at least %d", result.name, len(result.latencies), duration, expected)
+				}
 			}
 			c.advance(hotTimeout)
-t.Log(lastErr)
-			for _, loop := range loops {
-				t.Log(len(loop.errorLatencies), loop.lastError)
+			for i, result := range healthy {
+				if len(failing[i].latencies) > 0 || !errors.Is(failing[i].lastError, txn.ErrUnavailable) {
+					t.Errorf("%s: %d commits that need shard 1, and the last error %v; expected only errors, and ErrUnavailable",
+						result.name, len(failing[i].latencies), failing[i].lastError)
+				}
+				if err := checkLatencies(result, 500*time.Millisecond); err != nil {
+					t.Error(err)
+				}
 			}
 		})
 	}
