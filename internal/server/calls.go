@@ -11,8 +11,6 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/server/callworker"
 )
 
-const minCallBytes = 32 << 20
-
 // callRunner passes function calls from the event loop to the worker.
 type callRunner struct {
 	instance *instance
@@ -44,12 +42,12 @@ func startCallRunner(i *instance) *callRunner {
 			i.poller.Wake()
 		}
 	}
-	r.session, r.finished = openLocalSession(i, i.server.config.MemoryBytes/64, wake), newQueue[finishedCall](0, wake)
-	r.budget = callworker.NewBudget(max(i.server.config.MemoryBytes/16, minCallBytes))
+	r.session, r.finished = openLocalSession(i, i.server.memory.callCacheBytes, wake), newQueue[finishedCall](0, wake)
+	r.budget = callworker.NewBudget(i.server.memory.callBytes)
 	r.worker = callworker.New(callworker.Config{
 		Runtime: r.session, Replicas: i.node, ShardCount: int(r.session.sessionServer.ShardCount),
 		AcquireFunction: i.server.acquireFunction, StartTask: i.helpers.callTasks.startTask,
-		Submit: r.session.submitRequest,
+		Submit: r.session.submitRequest, WaitingBytes: i.server.memory.callBytes,
 	})
 	i.node.SetCallRunner(r.startCall)
 	i.node.SetMetadataCache(i.server.metadata)

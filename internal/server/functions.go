@@ -18,19 +18,16 @@ const functionsName = "functions"
 // moduleWriteTimeout bounds the transaction of a deployment, which is background work if its module is large.
 const moduleWriteTimeout = 30 * time.Second
 
-// getInstanceBudget returns the part of Config.MemoryBytes that the instances of functions may use.
-func (s *Server) getInstanceBudget() int64 { return int64(s.config.MemoryBytes) / 4 }
-
 // estimateFunctionBytes bounds the memory that deployed functions use outside the Go heap.
 func (s *Server) estimateFunctionBytes() int64 {
 	if codeBytes := s.functions.EstimateCodeBytes(); codeBytes > 0 {
-		return codeBytes + s.getInstanceBudget()
+		return codeBytes + int64(s.memory.instanceBytes)
 	}
 	return 0
 }
 
 func (s *Server) startFunctions(lifetime context.Context) {
-	engine := sandbox.NewEngine(s.getInstanceBudget())
+	engine := sandbox.NewEngine(int64(s.memory.instanceBytes))
 	s.functions = deployment.Open(lifetime, deployment.Config{
 		Metadata: s.metadata, Store: functionStore{s}, Logger: s.logger,
 		Files: functionFiles{&dataDirectory{fs: s.config.FS, path: s.directory.getPath(functionsName)}, s.fail},

@@ -18,8 +18,6 @@ const (
 	acceptRetryDelay = 50 * time.Millisecond
 	// maxClientQueueBytes is how much output may wait for a client before it is disconnected.
 	maxClientQueueBytes = 32 << 20
-	// minFrameBudgetBytes lets the largest frame pass, however little memory the server has.
-	minFrameBudgetBytes = 128 << 20
 )
 
 // getPeerOptions returns the options for dials. Once the server has a cluster, they refuse servers of any other.

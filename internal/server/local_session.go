@@ -94,14 +94,17 @@ func (s *localSession) Call(
 		if failure := wire.CheckWorkerRequest(request, s.sessionServer.ShardCount); failure != nil {
 			return &wire.Response{Failure: failure}, true, nil
 		}
-		copied := new(wire.Request)
-		wire.MustDecode(wire.Encode(request), copied)
-		request = copied
+		request = wire.Copy(request)
 	}
 	// isClaimed is set by the event loop when it answers, or else by the caller when it stops waiting.
 	var isClaimed atomic.Bool
 	responses := make(chan []byte, 1)
+	isWait := request.GetValidate().GetWait() != 0
 	s.submitRequest(request, func(response *wire.Response) {
+		// One write wakes any number of calls, and they hold no admission slot.
+		if isWait && response.Failure.SizeVT() > smallReadBytes {
+			response = &wire.Response{Failure: dropCopies(response.Failure)}
+		}
 		if !isClaimed.Swap(true) {
 			s.instance.handoffs.recordRequest()
 			responses <- wire.Encode(response)
@@ -128,9 +131,7 @@ func (s *localSession) PostAcknowledgement(acknowledgement *wire.Acknowledge) {
 
 // PostRelease implements txn.Runtime.
 func (s *localSession) PostRelease(release *wire.Release) {
-	copied := new(wire.Release)
-	wire.MustDecode(wire.Encode(release), copied)
-	s.posted.push(localMessage{release: copied})
+	s.posted.push(localMessage{release: wire.Copy(release)})
 }
 
 // GetSessionServer implements txn.Runtime.

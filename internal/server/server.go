@@ -30,6 +30,7 @@ const maxRebuildCount = 8
 // Server is a running server. Its methods are safe for concurrent use.
 type Server struct {
 	config       Config
+	memory       memoryShares
 	logger       *slog.Logger
 	audit        *audit.Log
 	directory    *dataDirectory
@@ -75,7 +76,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	s := &Server{config: config, logger: config.Logger, metrics: newMetrics(), adopted: make(chan struct{}), started: make(chan struct{})}
 	s.audit = audit.NewLog(s.logger.Handler())
-	s.metrics.frameBudget.LimitBytes = max(config.MemoryBytes/8, minFrameBudgetBytes)
+	s.memory = divideMemory(config.MemoryBytes)
+	s.metrics.frameBudget.LimitBytes = s.memory.incomingFrameBytes
 	// lifetime outlasts ctx by the graceful stop.
 	lifetime, fail := context.WithCancelCause(context.WithoutCancel(ctx))
 	s.fail = fail

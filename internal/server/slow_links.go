@@ -115,10 +115,12 @@ func (s *session) deferResponse(response *wire.Response) *wire.Response {
 
 // dropCopies returns failure with only the keys of its items, which the client then reads again.
 func dropCopies(failure *wire.Failure) *wire.Failure {
-	failure = failure.CloneVT()
-	for _, item := range failure.Items {
-		failure.StaleKeys = append(failure.StaleKeys, item.Key)
-	}
+	items := failure.Items
 	failure.Items = nil
-	return failure
+	dropped := failure.CloneVT()
+	failure.Items = items
+	for _, item := range items {
+		dropped.StaleKeys = append(dropped.StaleKeys, item.Key)
+	}
+	return dropped
 }

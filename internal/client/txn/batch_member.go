@@ -36,7 +36,8 @@ func (t *Tx) beginMemberRun() {
 	shared := &t.member.batch.run
 	t.entries, t.entryIndexes, t.ranges = shared.entries, shared.entryIndexes, shared.ranges
 	t.readObjects, t.writtenObjects, t.writtenBytes = shared.readObjects, shared.writtenObjects, shared.writtenBytes
-	t.overlay = overlay{lastVersion: shared.lastVersion, earlierRangeCount: len(t.ranges), overwritten: shared.overwritten, listedBytes: shared.listedBytes}
+	t.overlay = shared.overlay
+	t.touchedIndexes, t.earlierRangeCount = nil, len(t.ranges)
 }
 
 // finishMember ends the turn of a member whose function has returned result, and waits for the batch. A member
@@ -79,6 +80,12 @@ func (t *Tx) finishMember(result error, keepsWrites bool) error {
 	}
 	t.releaseSlot()
 	defer t.resumeSlot()
+	if memory := t.options.WaitingMemory; memory != nil {
+		defer memory.Release()
+		if !memory.Reserve(t.measureHeldBytes(), false) {
+			t.discardRun() // the batch has the rest of its memory
+		}
+	}
 	isTurn, err := t.engine.waitForTurn(t.ctx, m, 0)
 	if err != nil {
 		return err

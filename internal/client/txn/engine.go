@@ -45,6 +45,8 @@ type Options struct {
 	Sequence Sequence
 	// Slot, unless it is nil, replaces the transaction's own admission.
 	Slot Slot
+	// WaitingMemory, unless it is nil, bounds what the transaction holds while it waits for a lock or a change.
+	WaitingMemory WaitingMemory
 	// Priority, unless it is 0, is the cluster time at which the transaction first started, on another server.
 	Priority uint64
 	// Tag identifies the transaction to the Runtime, in CallOptions.Members.
@@ -173,7 +175,7 @@ func (e *Engine) Run(ctx context.Context, options Options, function func(*Tx) er
 func (t *Tx) prepareRerun() error {
 	t.releaseLock()
 	if t.shouldLockAfterConflict() {
-		if err := t.requestLock(); err != nil && !errors.Is(err, errGranted) && !errors.Is(err, errConflict) {
+		if err := t.waitForLock(); err != nil && !errors.Is(err, errGranted) && !errors.Is(err, errConflict) {
 			return err
 		}
 	}
@@ -183,6 +185,8 @@ func (t *Tx) prepareRerun() error {
 // runOnce runs function and ends the run with a commit or a validation.
 func (t *Tx) runOnce(function func(*Tx) error) (err error) {
 	t.stats.Attempts++
+	isRepeated := t.isRepeatingRun
+	t.isRepeatingRun = false
 	if t.options.HasIdempotencyKey && !t.options.ReadOnly {
 		if found, err := t.claimIdempotencyKey(); err != nil {
 			return err
@@ -230,9 +234,9 @@ func (t *Tx) runOnce(function func(*Tx) error) (err error) {
 	if t.member != nil {
 		return t.finishMember(nil, true)
 	}
-	if (t.lock == nil || t.lock.Key == "") && hasContendedEntry(t.entries) {
+	if !isRepeated && (t.lock == nil || t.lock.Key == "") && hasContendedEntry(t.entries) {
 		t.releaseLock()
-		if err := t.requestLock(); err != nil {
+		if err := t.waitForLock(); err != nil {
 			return err
 		}
 	}

@@ -15,8 +15,10 @@ type overlay struct {
 	// lastVersion is the highest version that an earlier member's write has shown.
 	lastVersion uint64
 	// overwritten has the earlier members' changes of bodies that later members have changed again.
-	overwritten []undoRecord
-	listedBytes int // of the contents in the earlier members' listMemberChanges
+	// Those beyond keyspace.MaxWrittenBytes are empty.
+	overwritten      []undoRecord
+	overwrittenBytes int
+	listedBytes      int // of the contents in the earlier members' listMemberChanges
 }
 
 // inheritedChange is what the earlier members of a batch do to one key.
@@ -30,7 +32,11 @@ func (t *Tx) markChangesInherited() {
 	for _, record := range t.undoLog {
 		e := &t.entries[record.index]
 		if e.inherited != nil && e.inherited.kind != changeNone && !e.change.isInherited {
-			t.overwritten = append(t.overwritten, undoRecord{record.index, e.inherited.change})
+			earlier := undoRecord{index: record.index}
+			if t.overwrittenBytes += len(e.inherited.content); t.overwrittenBytes <= keyspace.MaxWrittenBytes {
+				earlier.previous = e.inherited.change
+			}
+			t.overwritten = append(t.overwritten, earlier)
 		}
 		if e.inherited == nil || !e.change.isInherited {
 			e.inherited = &inheritedChange{}

@@ -44,6 +44,8 @@ type transactionState struct {
 	committedBatch *batch    // set while the transaction commits a batch
 	lastCallTime   time.Duration
 	sequence       sequenceState
+	// isRepeatingRun is set if the last run would have been committed after its lock request, had it not been discarded.
+	isRepeatingRun bool
 
 	run
 }

@@ -32,6 +32,12 @@ func (t *Tx) waitForChange() error {
 	t.locking = lockState{}
 	t.releaseLease()
 	t.view, t.nextValidation = viewState{}, 0
+	if memory := t.options.WaitingMemory; memory != nil {
+		defer memory.Release()
+		if !memory.Reserve(t.stripRun(), true) {
+			return errWaitingMemory
+		}
+	}
 	for validationCount := 0; ; validationCount++ {
 		t.retries, t.priority = retryState{}, 0
 		if err := t.validateAndSleep(validationCount); errors.Is(err, errConflict) {

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
@@ -77,8 +78,7 @@ func LocateKey(t *Tx, key string, expectedShard uint32) (shard uint32, err error
 	if expectedShard != directory {
 		t.nearbyLocation = wire.EncodeLocation(expectedShard)
 	}
-	local, origin := t.findLocalBody(key, keyspace.HashKey(key))
-	if origin != sourceNone && wire.DecodeLocation(local.location, directory) == expectedShard {
+	if location, found := t.findLocalLocation(key); found && wire.DecodeLocation(location, directory) == expectedShard {
 		return expectedShard, nil
 	}
 	err = t.fetchItems([]itemName{{key: key}}, readOptions{isTransient: true, isForUpdate: t.getSequence() == nil}, func(item *wire.Item) {
@@ -86,6 +86,16 @@ func LocateKey(t *Tx, key string, expectedShard uint32) (shard uint32, err error
 		t.prefetched.addAll([]*wire.Item{item.CloneVT()})
 	})
 	return shard, t.endRunOnError(err)
+}
+
+// findLocalLocation is findLocalBody that keeps no copy of the object.
+func (t *Tx) findLocalLocation(key string) (location uint32, found bool) {
+	arena := t.memory.arena
+	t.memory.arena = buffer.Arena{}
+	local, origin := t.findLocalBody(key, keyspace.HashKey(key))
+	t.memory.arena.Reset()
+	t.memory.arena, t.memory.sequencedItem = arena, wire.Item{}
+	return local.location, origin != sourceNone
 }
 
 // ConvertError reverses ConvertFailure. It returns nil if err wraps no error that has a wire.Code.

@@ -113,6 +113,7 @@ func (s *Sequencer) addMember(b *Batch, t *Transaction, isVisible bool) {
 			}
 		} else if o.IsPut && access.IsPut {
 			o.overwritten = append(o.overwritten, wire.Body{Content: o.Content, Exists: true})
+			b.byteCount += len(o.Content) // b keeps it, and the change feed lists it
 		}
 		if access.IsPut {
 			b.byteCount += len(access.Content) - len(o.Content)

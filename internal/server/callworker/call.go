@@ -27,6 +27,7 @@ type call struct {
 	deadline time.Duration
 	function Function // nil until the first run
 	slot     slot
+	waiting  waitingReservation
 	isShed   bool // the worker has refused it because of an overload
 
 	wasLeader      bool // of request.Shard, at the last run
@@ -50,7 +51,8 @@ func (c *call) buildOptions(sequence txn.Sequence) txn.Options {
 	request := c.request
 	options := txn.Options{
 		Tag: c, Stats: &c.stats, Caller: request.Caller.GetName(), Sequence: sequence, Priority: request.Priority,
-		Annotation: request.Annotation, Slot: &c.slot, Principal: request.Caller.GetName(), MaxQueueDelay: time.Duration(request.MaxQueueDelayMs) * time.Millisecond,
+		WaitingMemory: &c.waiting,
+		Annotation:    request.Annotation, Slot: &c.slot, Principal: request.Caller.GetName(), MaxQueueDelay: time.Duration(request.MaxQueueDelayMs) * time.Millisecond,
 	}
 	if request.Caller.GetIsRestricted() {
 		options.Rights = auth.ConvertCaller(request.Caller)

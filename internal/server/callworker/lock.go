@@ -10,7 +10,7 @@ import (
 func (q *queue) RequestLock(lock *sequencer.Lock) {
 	lock.Request.Member = q.worker.runtime.DrawRandom()
 	q.worker.submitRequest(&wire.Request{Operation: &wire.Request_Lock{Lock: lock.Request}}, func(response *wire.Response) {
-		granted := response.CloneVT()
+		granted := wire.Copy(response)
 		finishRequest := func(items []*wire.Item) {
 			now := q.lock()
 			defer q.unlock()
@@ -28,7 +28,7 @@ func (q *queue) RequestLock(lock *sequencer.Lock) {
 			return
 		}
 		q.worker.submitRequest(&wire.Request{Operation: &wire.Request_Read{Read: read}}, func(response *wire.Response) {
-			finishRequest(append(granted.Items, response.CloneVT().Items...))
+			finishRequest(append(granted.Items, wire.Copy(response).Items...))
 		})
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
+	"github.com/dalmoor-freight/qgraph/internal/base/fairshare"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/net/auth"
@@ -46,6 +47,8 @@ type Config struct {
 	Runtime    txn.Runtime
 	Replicas   Replicas
 	ShardCount int
+	// WaitingBytes bounds the reads and writes of the calls that wait between two runs.
+	WaitingBytes int
 	// AcquireFunction returns the current version of the function that request names.
 	AcquireFunction func(ctx context.Context, request *wire.CallRequest) (Function, error)
 	// StartTask runs task concurrently. It does not block. A task calls Done of its context before it blocks, and Err while it computes.
@@ -64,6 +67,7 @@ type Worker struct {
 	submit    func(*wire.Request, func(*wire.Response))
 	engine    *txn.Engine
 	admission admission
+	waiting   waitingMemory
 	queues    []queue // by shard
 
 	retainsChanges atomic.Bool // as of the last batch's response
@@ -77,6 +81,7 @@ func New(config Config) *Worker {
 	}
 	w.engine = txn.NewEngine(recordingRuntime{config.Runtime, &w.admission})
 	w.admission.worker, w.admission.limit = w, newConcurrencyLimit()
+	w.waiting.unchargedBytes, w.waiting.byFunction = config.WaitingBytes/maxCallCount, fairshare.NewBudget[string](config.WaitingBytes)
 	for shard := range w.queues {
 		w.queues[shard].worker, w.queues[shard].shard = w, uint32(shard)
 	}
@@ -95,7 +100,8 @@ var (
 // once. reply must neither block nor use w.
 func (w *Worker) StartCall(request *wire.CallRequest, reply func(*wire.Response)) {
 	now := w.runtime.GetMonotonicTime()
-	w.admission.admitCall(&call{request: request, reply: reply, deadline: now + request.GetTimeout()}, now)
+	waiting := waitingReservation{memory: &w.waiting, functionName: request.Name}
+	w.admission.admitCall(&call{request: request, reply: reply, deadline: now + request.GetTimeout(), waiting: waiting}, now)
 }
 
 // submitRequest is Config.Submit that also takes the settings of the cluster from the response.

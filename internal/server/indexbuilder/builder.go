@@ -37,6 +37,8 @@ type Builder struct {
 	ShardCount uint32
 	// PageSize is the most objects of one listing or transaction.
 	PageSize int
+	// CheckedBytes bounds the values that are checked against a schema at once. A larger one is checked alone.
+	CheckedBytes int
 	// RunTasks calls run for each number below count, up to index.CursorCount at once, and returns the first error.
 	// If it is nil, the builder uses goroutines.
 	RunTasks func(ctx context.Context, count int, run func(ctx context.Context, number int) error) error

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/dalmoor-freight/qgraph/internal/base/index"
 	"github.com/dalmoor-freight/qgraph/internal/base/schema"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -48,7 +50,8 @@ func handleSchemaRequest(
 // runSchemaRound checks a part of the objects of an enforced schema. One that is valid when it is read stays so (H12).
 func (b Builder) runSchemaRound(ctx context.Context, started *wire.SchemaRecord) error {
 	r := &round{Builder: b, record: &wire.IndexRecord{ChangedVersion: started.CatalogVersion}, endsAt: b.Runtime.GetMonotonicTime() + roundDuration}
-	set, cursors := schema.CompileSet(started.Schema), started.CloneVT().Cursors
+	cursors := started.CloneVT().Cursors
+	checker := newValueChecker(schema.CompileSet(started.Schema), b.CheckedBytes)
 	findings := make([]wire.SchemaFindings, len(cursors))
 	locateDirectory := func(shard uint32) (uint32, string) { return shard, started.Schema.Prefix }
 	err := b.runTasks(ctx, len(cursors), func(ctx context.Context, number int) error {
@@ -58,7 +61,7 @@ func (b Builder) runSchemaRound(ctx context.Context, started *wire.SchemaRecord)
 				objects.keys = append(objects.keys, item.Key)
 			}
 			var found wire.SchemaFindings
-			err := runBatch(objects, func(objects batch) error { return b.checkBatch(ctx, set, objects, &found) })
+			err := runBatch(objects, func(objects batch) error { return b.checkBatch(ctx, checker, objects, &found) })
 			if err == nil { // otherwise the cursor stays before the page
 				addFindings(&findings[number], &found)
 			}
@@ -81,8 +84,28 @@ func addFindings(total, added *wire.SchemaFindings) {
 	total.Violations = append(total.Violations, added.Violations[:min(len(added.Violations), index.MaxListedViolations-len(total.Violations))]...)
 }
 
+// valueChecker bounds the concurrent checks. One takes up to 100 times its value's size, for the library's tree of errors.
+type valueChecker struct {
+	set        *schema.Set
+	limitBytes int64
+	running    *semaphore.Weighted
+}
+
+func newValueChecker(set *schema.Set, limitBytes int) valueChecker {
+	limit := int64(max(limitBytes, 1))
+	return valueChecker{set, limit, semaphore.NewWeighted(limit)}
+}
+
+// summarizeViolation waits only for other goroutines that compute, and so never in the simulator.
+func (c valueChecker) summarizeViolation(object txn.Object) *wire.SchemaViolation {
+	weight := min(int64(len(object.Value)), c.limitBytes)
+	_ = c.running.Acquire(context.Background(), weight) // fails only if its context ends
+	defer c.running.Release(weight)
+	return c.set.SummarizeViolation(object.Key, string(object.Value))
+}
+
 // checkBatch validates its reads first (S8), so that it reports no value of a deposed leader.
-func (b Builder) checkBatch(ctx context.Context, set *schema.Set, objects batch, found *wire.SchemaFindings) error {
+func (b Builder) checkBatch(ctx context.Context, checker valueChecker, objects batch, found *wire.SchemaFindings) error {
 	var read []txn.Object
 	err := b.runBatchTransaction(ctx, objects, func(tx *txn.Tx) (err error) {
 		read, err = tx.GetMany(objects.keys...)
@@ -92,7 +115,7 @@ func (b Builder) checkBatch(ctx context.Context, set *schema.Set, objects batch,
 		return err
 	}
 	for _, object := range slices.DeleteFunc(read, func(object txn.Object) bool { return !object.Exists }) {
-		violation := set.SummarizeViolation(object.Key, string(object.Value))
+		violation := checker.summarizeViolation(object)
 		if found.ObjectCount++; violation != nil {
 			found.ViolationCount, found.Violations = found.ViolationCount+1, append(found.Violations, violation)
 		}

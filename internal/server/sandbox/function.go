@@ -87,6 +87,8 @@ func (f *Function) Run(ctx context.Context, tx *txn.Tx, caller string, argument 
 
 // waitForSlot acquires one of slots. Behind slow runs, tx gives up its admission, which other functions' calls need.
 func (f *Function) waitForSlot(ctx context.Context, tx *txn.Tx, slots *slotQueue) error {
+	txn.LimitWaitingMemory(tx)
+	defer txn.ReleaseWaitingMemory(tx)
 	releaseIfSlow := func() {
 		if f.slowRunCount.Load() > 0 {
 			txn.ReleaseAdmission(tx)

@@ -80,9 +80,13 @@ func (p *process) startCall(request *wire.CallRequest, reply func(*wire.Response
 	if p.worker == nil {
 		p.workerClient = s.addClient(drawElement(s.random, 0, 2<<10, 1<<20))
 		p.workerClient.ownProcess = p
+		waitingBytes := 32 << 20
+		if s.config.restartsCalls && p.workerClient.number%2 == 0 {
+			waitingBytes = 0 // every call discards its run while it waits
+		}
 		p.worker = callworker.New(callworker.Config{
 			Runtime: p.workerClient, Replicas: p.node, ShardCount: s.config.shardCount, StartTask: p.startWorkerTask,
-			Submit: p.submitWorkerRequest,
+			Submit: p.submitWorkerRequest, WaitingBytes: waitingBytes,
 			AcquireFunction: func(ctx context.Context, request *wire.CallRequest) (callworker.Function, error) {
 				ctx.(*task).runningCall = s.sentCalls[request.AttemptNonce]
 				return s.sentCalls[request.AttemptNonce], nil
