@@ -31,7 +31,7 @@ func (s *Server) serveHTTP(ctx context.Context) {
 	protocols.SetHTTP1(true)
 	protocols.SetUnencryptedHTTP2(true) // for gRPC
 	protocols.SetHTTP2(true)
-	publicAPI := gateway.New(s, s.config.Authenticator, s.logger)
+	publicAPI := gateway.New(s, s.config.Authenticator, s.logger, s.memory.httpBytes)
 	server := &http.Server{
 		Handler:           publicAPI.Protect(s.getOriginPolicy(), s.addHandlers(s.config.Mux)),
 		ConnContext:       connlimit.AddSlotToContext,

@@ -78,7 +78,10 @@ func (s *Server) repeatIndexTask(ctx context.Context, warning string, step func(
 		connected, err := s.getMaintenanceSession(ctx)
 		if err == nil {
 			shardCount := uint32(len(s.GetLayout().Shards))
-			err = step(ctx, indexbuilder.Builder{Engine: connected.Engine, Runtime: connected, ShardCount: shardCount, PageSize: indexbuilder.DefaultPageSize})
+			err = step(ctx, indexbuilder.Builder{
+				Engine: connected.Engine, Runtime: connected, ShardCount: shardCount,
+				PageSize: indexbuilder.DefaultPageSize, CheckedBytes: s.memory.schemaCheckBytes,
+			})
 		}
 		switch {
 		case ctx.Err() != nil:

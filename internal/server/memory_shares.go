@@ -8,7 +8,7 @@ type memoryShares struct {
 	callBytes          int // each of: the calls in progress with their arguments, and the reads and writes of those that wait
 	callCacheBytes     int // the call worker's cached objects
 	instanceBytes      int // the instances of functions, outside the heap
-	schemaCheckBytes int // stored values that are being checked against a new schema, without the checks' own memory
+	schemaCheckBytes   int // stored values that are being checked against a new schema, without the checks' own memory
 	httpBytes          int // each of: HTTP and gRPC requests, their reads, and those of their watches, without the copies
 }
 
@@ -19,7 +19,7 @@ func divideMemory(memoryBytes int) memoryShares {
 		callBytes:          max(memoryBytes/16, 32<<20),
 		callCacheBytes:     memoryBytes / 64,
 		instanceBytes:      memoryBytes / 4,
-		schemaCheckBytes: memoryBytes / 512,
+		schemaCheckBytes:   memoryBytes / 512,
 		httpBytes:          max(memoryBytes/16, 16<<20),
 	}
 }

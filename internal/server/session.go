@@ -45,8 +45,9 @@ type session struct {
 	unansweredReads   map[uint64]bool // by request ID
 	readCreditBytes   int             // see maxSharedQueueBytes; negative after a large read
 	deferredReadCount int             // see deferLargeReads
-	requestCount      int             // requests that the node has not answered
-	isEvicted         bool            // the server has closed the connection, so the queued requests are dropped
+	output            outputProgress
+	requestCount      int  // requests that the node has not answered
+	isEvicted         bool // the server has closed the connection, so the queued requests are dropped
 }
 
 func (s *session) run(ctx context.Context) error {

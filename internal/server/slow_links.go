@@ -77,10 +77,15 @@ func (s *session) deferLargeReads(responses []*wire.Response, getQueuedBytes fun
 		if queuedBytes < 0 {
 			queuedBytes = getQueuedBytes()
 		}
+		backlogBytes := s.server.output.weighBacklog(queuedBytes)
+		if size > smallReadBytes && s.server.output.isFull() {
+			backlogBytes = maxClientQueueBytes
+			s.server.output.evictStalledClients(s.instance)
+		}
 		switch {
-		case queuedBytes < maxReadQueueBytes, size <= smallReadBytes && queuedBytes < maxSmallReadQueueBytes:
+		case backlogBytes < maxReadQueueBytes, size <= smallReadBytes && backlogBytes < maxSmallReadQueueBytes:
 			queuedBytes, s.deferredReadCount = queuedBytes+size, 0
-		case s.readCreditBytes > 0 && queuedBytes < maxSharedQueueBytes:
+		case s.readCreditBytes > 0 && backlogBytes < maxSharedQueueBytes:
 			queuedBytes, s.deferredReadCount, s.readCreditBytes = queuedBytes+size, 0, s.readCreditBytes-size
 		case s.deferredReadCount < maxDeferredReads:
 			s.deferredReadCount++

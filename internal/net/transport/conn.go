@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -101,6 +102,7 @@ type Conn struct {
 
 	polled   atomic.Pointer[polledConn] // nil until Attach
 	isClosed atomic.Bool
+	output   outputCharges
 
 	mutex       sync.Mutex
 	queue       []queuedFrame
@@ -166,6 +168,7 @@ func (c *Conn) enqueue(frame queuedFrame) error {
 	}
 	c.queue = append(c.queue, frame)
 	c.queuedBytes += frame.size + queuedFrameOverheadBytes
+	c.output.setQueuedBytes(c.queuedBytes)
 	isFirst := len(c.queue) == 1
 	c.mutex.Unlock()
 	if isFirst {
@@ -190,6 +193,7 @@ func (c *Conn) ReceiveSized(message Message) (int, error) {
 func (c *Conn) receive(message Message, maxBytes int) (int, error) {
 	var payload []byte
 	var err error
+	c.output.setRelayedBytes(0)
 	if polled := c.polled.Load(); polled != nil {
 		payload, err = polled.receiveDeclined()
 	} else if c.incomingLine != nil {
@@ -204,6 +208,7 @@ func (c *Conn) receive(message Message, maxBytes int) (int, error) {
 		return 0, c.reject(err)
 	}
 	c.countReceivedFrame(payload)
+	c.output.setRelayedBytes(len(payload))
 	if err := message.UnmarshalVTUnsafe(payload); err != nil {
 		return 0, c.reject(fmt.Errorf("%w: cannot decode its %d bytes: %w", ErrCorruptFrame, len(payload), err))
 	}
@@ -290,6 +295,8 @@ func (c *Conn) fail(cause error) error {
 	cause = cmp.Or(c.rejection, cause)
 	c.err, c.queue = cause, nil
 	c.reader.charge.close()
+	c.output.queued.close()
+	c.output.relayed.close()
 	c.isClosed.Store(true)
 	c.mutex.Unlock()
 	_ = c.socket.Close() // cause is the error to report
@@ -306,7 +313,9 @@ func (c *Conn) runWriter() {
 	writtenBytes := 0
 	for {
 		c.mutex.Lock()
-		c.queuedBytes -= writtenBytes
+		if c.queuedBytes -= writtenBytes; writtenBytes > 0 {
+			c.output.setQueuedBytes(c.queuedBytes)
+		}
 		frames = append(frames, c.queue...)
 		clear(c.queue)
 		c.queue = c.queue[:0]
@@ -353,8 +362,11 @@ func (c *Conn) writeFrames(frames []queuedFrame) error {
 		}
 		c.options.Counters.Writes.Add(1)
 		c.options.Counters.BytesSent.Add(uint64(len(buffer)))
-		if _, err := c.stream.Write(buffer); err != nil {
-			return err
+		for chunk := range slices.Chunk(buffer, 2*writeChunkBytes) {
+			c.output.writeCount.Add(1)
+			if _, err := c.stream.Write(chunk); err != nil {
+				return err
+			}
 		}
 		buffer = buffer[:0]
 	}

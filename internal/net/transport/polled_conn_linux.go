@@ -92,6 +92,7 @@ func (p *polledConn) sendLocked(message Message) error {
 		return c.fail(err)
 	}
 	*p.output = output
+	c.output.setQueuedBytes(len(output) - p.writtenEnd)
 	c.options.Counters.FramesSent.Add(1)
 	if c.outgoing == nil {
 		p.dueEnd = len(output)
@@ -127,6 +128,10 @@ func (p *polledConn) startWritingLocked() {
 func (p *polledConn) getQueuedBytes() int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	return p.getQueuedBytesLocked()
+}
+
+func (p *polledConn) getQueuedBytesLocked() int {
 	if p.output == nil {
 		return 0
 	}
@@ -163,6 +168,7 @@ func (p *polledConn) writeOutputLocked() (due time.Duration, isDone bool) {
 		return never, true
 	}
 	p.dropWrittenLocked()
+	c.output.setQueuedBytes(p.getQueuedBytesLocked())
 	isDone = isWritable && p.output == nil
 	if isDone && p.isClosing {
 		c.Close()
@@ -186,6 +192,7 @@ func (p *polledConn) releaseDueFramesLocked() time.Duration {
 func (p *polledConn) writeChunk(chunk []byte) (isWritable bool, err error) {
 	c := p.conn
 	c.options.Counters.Writes.Add(1)
+	c.output.writeCount.Add(1)
 	c.options.Counters.BytesSent.Add(uint64(len(chunk)))
 	if _, err := c.stream.Write(chunk); err != nil {
 		return false, err

@@ -9,9 +9,9 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
-// unchargedFrameBytes is how much of an incomplete frame a connection may hold outside its Budget, so
+// UnchargedBytes is how much of an incomplete frame a connection may hold outside its Budget, so
 // that small requests pass while large ones have used it up.
-const unchargedFrameBytes = 32 << 10
+const UnchargedBytes = 32 << 10
 
 var (
 	errFrameTimeout   = errors.New("frame timeout")
@@ -38,7 +38,7 @@ type charge struct {
 
 // setBytes records the size of the connection's incomplete frame. After an error nothing is charged.
 func (c *charge) setBytes(frameBytes int) error {
-	byteCount := int64(max(frameBytes-unchargedFrameBytes, 0))
+	byteCount := int64(max(frameBytes-UnchargedBytes, 0))
 	if c == nil || byteCount == c.byteCount.Load() {
 		return nil
 	}

@@ -16,6 +16,8 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/testing/bubble"
 )
 
+const testLimitBytes = 256 << 20
+
 var (
 	scanRequest      = &wire.Request{Operation: &wire.Request_Scan{Scan: &wire.ScanRequest{}}}
 	keepaliveRequest = &wire.Request{Operation: &wire.Request_Watch{Watch: &wire.WatchRequest{}}}
@@ -29,17 +31,17 @@ func expectCharge(t *testing.T, share responseCharger, request *wire.Request, by
 }
 
 func TestRefreshedObjectsDoNotCountTowardsTheReadLimit(t *testing.T) {
-	share := &charge{admission: new(admission)}
+	share := newAdmission(testLimitBytes).newCharge()
 	expectCharge(t, share, scanRequest, maxReadBytes, nil)
 	expectCharge(t, share, &wire.Request{Operation: &wire.Request_Validate{Validate: &wire.ValidateRequest{}}}, maxReadBytes, nil)
 	expectCharge(t, share, scanRequest, 1, txn.ErrTooLarge)
-	if share.releaseBytes(); share.admission.byteCount.Load() != 0 {
-		t.Errorf("%d bytes remain charged, expected 0", share.admission.byteCount.Load())
+	if share.releaseBytes(); share.reads.budget.usedBytes != 0 {
+		t.Errorf("%d bytes remain charged, expected 0", share.reads.budget.usedBytes)
 	}
 }
 
 func TestReloadsWithoutAFrameAreReleased(t *testing.T) {
-	share := &watchCharge{budget: new(watchBudget)}
+	share := &watchCharge{budget: &watchBudget{limitBytes: testLimitBytes}}
 	for range 10 {
 		expectCharge(t, share, scanRequest, maxReadBytes, nil)
 		expectCharge(t, share, keepaliveRequest, 0, nil)
@@ -50,9 +52,9 @@ func TestReloadsWithoutAFrameAreReleased(t *testing.T) {
 }
 
 func TestFullWatchBudgetAdmitsOneLargeLoadAndSmallOnes(t *testing.T) {
-	budget := new(watchBudget)
+	budget := &watchBudget{limitBytes: testLimitBytes}
 	stalled, first, second := &watchCharge{budget: budget}, &watchCharge{budget: budget}, &watchCharge{budget: budget}
-	stalled.setBytes(0, maxActiveBytes)
+	stalled.setBytes(0, testLimitBytes)
 	expectCharge(t, first, scanRequest, 1<<20, nil)
 	expectCharge(t, second, scanRequest, 1<<20, txn.ErrOverloaded)
 	expectCharge(t, second, scanRequest, unchargedMessageBytes, nil)
@@ -108,7 +110,7 @@ func (r *deadlineRecorder) Write(data []byte) (int, error) {
 
 func TestEachWriteOfAWatchHasADeadline(t *testing.T) {
 	recorder := &deadlineRecorder{ResponseWriter: httptest.NewRecorder()}
-	new(Gateway).limitWatchRequests(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+	(&Gateway{watchRequests: newAdmission(testLimitBytes)}).limitWatchRequests(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		if _, err := writer.Write(make([]byte, 2*streamChunkBytes)); err != nil {
 			t.Error(err)
 		}

@@ -14,34 +14,34 @@ import (
 func (a *admission) limitDecompression() connect.HandlerOption {
 	return connect.WithHandlerOptions(
 		connect.WithCompression("gzip",
-			func() connect.Decompressor { return &chargedDecompressor{charge: charge{admission: a}} },
+			func() connect.Decompressor { return &chargedDecompressor{charge: a.newCharge()} },
 			func() connect.Compressor { return gzip.NewWriter(io.Discard) }),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(chargeDecodedRequest)))
 }
 
 type chargedDecompressor struct {
 	gzip.Reader
-	charge charge
+	charge *charge
 }
 
 func (d *chargedDecompressor) Read(buffer []byte) (int, error) {
 	byteCount, err := d.Reader.Read(buffer)
-	if overload := d.charge.add(&d.charge.readBytes, byteCount); overload != nil {
+	if overload := d.charge.addRequestBytes(byteCount); overload != nil {
 		return byteCount, convertError(overload)
 	}
 	return byteCount, err
 }
 
 func (d *chargedDecompressor) Close() error {
-	d.charge.resetReadBytes()
+	d.charge.releaseBytes()
 	return d.Reader.Close()
 }
 
 func chargeDecodedRequest(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		share := ctx.Value(chargeKey{}).(*charge)
-		inflatedBytes := max(proto.Size(request.Any().(proto.Message))-int(share.requestBytes), 0)
-		if err := share.add(&share.requestBytes, inflatedBytes); err != nil {
+		inflatedBytes := max(proto.Size(request.Any().(proto.Message))-share.requestBytes, 0)
+		if err := share.addRequestBytes(inflatedBytes); err != nil {
 			return nil, convertError(err)
 		}
 		return next(ctx, request)

@@ -49,8 +49,8 @@ type Gateway struct {
 	authenticator *auth.Authenticator
 	logger        *slog.Logger
 	sessions      *sessionPool
-	admission     admission
-	watchRequests admission // only the bytes of the requests that are being received
+	admission     *admission
+	watchRequests *admission // only the bytes of the requests that are being received
 	watchBudget   watchBudget
 	socketCount   atomic.Int64 // of the open WebSockets
 	report        reportCache
@@ -58,9 +58,13 @@ type Gateway struct {
 	cancel        context.CancelFunc
 }
 
-// New returns a Gateway, which the caller must close. authenticator is nil without TLS.
-func New(backend Backend, authenticator *auth.Authenticator, logger *slog.Logger) *Gateway {
-	gateway := &Gateway{backend: backend, authenticator: authenticator, logger: logger, sessions: newSessionPool(backend)}
+// New returns a Gateway, which the caller must close. authenticator is nil without TLS. limitBytes bounds each of: the calls'
+// requests, their reads, the watches' requests, and their reads. With their copies and JSON, those take about five times as much.
+func New(backend Backend, authenticator *auth.Authenticator, logger *slog.Logger, limitBytes int) *Gateway {
+	gateway := &Gateway{
+		backend: backend, authenticator: authenticator, logger: logger, sessions: newSessionPool(backend),
+		admission: newAdmission(limitBytes), watchRequests: newAdmission(limitBytes), watchBudget: watchBudget{limitBytes: limitBytes},
+	}
 	gateway.lifetime, gateway.cancel = context.WithCancel(context.Background())
 	return gateway
 }

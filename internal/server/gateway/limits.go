@@ -20,9 +20,10 @@ const (
 	maxRequestBytes = 32 << 20
 	// maxReadBytes limits the objects that one call reads from the cluster.
 	maxReadBytes = 64 << 20
-	// maxActiveRequests and maxActiveBytes limit the unary calls in progress on one server.
+	// maxActiveRequests limits the unary calls in progress on one server.
 	maxActiveRequests = 16_384
-	maxActiveBytes    = 256 << 20
+	// readGrowthFactor times the bytes that a run could not keep are reserved for its repetition.
+	readGrowthFactor = 4
 
 	defaultPageSize = 1000
 	maxPageSize     = 10_000
@@ -38,15 +39,30 @@ const (
 
 var errReadTooLarge = fmt.Errorf("%w: the call reads more than %d MiB; ask for fewer objects", txn.ErrTooLarge, maxReadBytes>>20)
 
-// admission counts the unary calls in progress and their bytes.
-type admission struct{ requestCount, byteCount atomic.Int64 }
+// admission counts the unary calls in progress and their bytes. A call waits for reads while it holds its request, so they
+// have separate budgets.
+type admission struct {
+	requestCount    atomic.Int64
+	requests, reads *byteBudget
+}
 
-// charge is one call's share of admission.byteCount. One goroutine uses it at a time.
+func newAdmission(limitBytes int) *admission {
+	return &admission{
+		requests: newByteBudget(max(limitBytes, maxRequestBytes), "the requests of the HTTP calls in progress"),
+		reads:    newByteBudget(limitBytes, "the reads of the HTTP calls in progress"),
+	}
+}
+
+// charge is one call's share of an admission. One goroutine uses it at a time.
 type charge struct {
-	admission               *admission
-	requestBytes, readBytes int64
+	request, reads          reservation
+	requestBytes, readBytes int
 	// rerunBytes are the objects that a validation or a lock has returned for the next run. They repeat readBytes.
-	rerunBytes int64
+	rerunBytes int
+}
+
+func (a *admission) newCharge() *charge {
+	return &charge{request: reservation{budget: a.requests}, reads: reservation{budget: a.reads}}
 }
 
 // chargeKey is the context key of a responseCharger.
@@ -57,46 +73,88 @@ type responseCharger interface {
 	chargeResponse(request *wire.Request, byteCount int) error
 }
 
-func (c *charge) add(share *int64, byteCount int) error {
-	*share += int64(byteCount)
-	if c.admission.byteCount.Add(int64(byteCount)) > maxActiveBytes {
-		return fmt.Errorf("%w: the HTTP calls in progress hold more than %d MiB", txn.ErrOverloaded, maxActiveBytes>>20)
+func (c *charge) addRequestBytes(byteCount int) error {
+	if c.requestBytes += byteCount; !c.request.tryGrow(c.requestBytes) {
+		return c.request.budget.errFull
 	}
 	return nil
 }
 
-func (c *charge) chargeResponse(request *wire.Request, byteCount int) error {
-	switch {
-	case byteCount == 0:
+// waitForRequestBytes is addRequestBytes that waits until deadline.
+func (c *charge) waitForRequestBytes(ctx context.Context, deadline time.Time, byteCount int) error {
+	if c.addRequestBytes(byteCount) == nil {
 		return nil
-	case request.GetValidate() != nil || request.GetLock() != nil:
-		return c.add(&c.rerunBytes, byteCount)
 	}
-	if err := c.add(&c.readBytes, byteCount); err != nil || c.readBytes <= maxReadBytes {
-		return err
-	}
-	return errReadTooLarge
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	return c.request.grow(ctx, c.requestBytes)
 }
 
-func (c *charge) resetReadBytes() {
-	c.admission.byteCount.Add(-c.readBytes - c.rerunBytes)
-	c.readBytes, c.rerunBytes = 0, 0
+func (c *charge) chargeResponse(request *wire.Request, byteCount int) error {
+	if request.GetValidate() != nil || request.GetLock() != nil {
+		c.rerunBytes += byteCount
+		c.reads.tryGrow(c.readBytes + c.rerunBytes) // a dropped grant would block others, so only the next read can fail
+		return nil
+	}
+	return c.raiseReadBytes(c.readBytes + byteCount)
 }
+
+// raiseReadBytes counts at least byteCount for the current run.
+func (c *charge) raiseReadBytes(byteCount int) error {
+	if c.readBytes = max(c.readBytes, byteCount); c.readBytes > maxReadBytes {
+		return errReadTooLarge
+	}
+	if !c.reads.tryGrow(c.readBytes + c.rerunBytes) {
+		return c.reads.budget.errFull
+	}
+	return nil
+}
+
+// runWithinReadBudget repeats transaction while its reads do not fit. It waits in between, when it holds no object and no lock.
+func (c *charge) runWithinReadBudget(ctx context.Context, transaction func() error) error {
+	for {
+		err, heldBytes := transaction(), c.readBytes+c.rerunBytes
+		if _, isPending := errors.AsType[*txn.PendingError](err); isPending || !errors.Is(err, c.reads.budget.errFull) {
+			c.reads.shrink(heldBytes)
+			return err
+		}
+		c.reads.shrink(0)
+		if err := c.reads.grow(ctx, max(min(readGrowthFactor*heldBytes, c.reads.budget.limitBytes), heldBytes)); err != nil {
+			return err
+		}
+	}
+}
+
+// resetReadBytes precedes each run, which takes over the reservation of the last.
+func (c *charge) resetReadBytes() { c.readBytes, c.rerunBytes = 0, 0 }
 
 func (c *charge) releaseBytes() {
-	c.resetReadBytes()
-	c.admission.byteCount.Add(-c.requestBytes)
+	c.reads.shrink(0)
+	c.request.shrink(0)
 	c.requestBytes = 0
 }
 
+// chargedBody waits for memory until deadline, which may be zero.
 type chargedBody struct {
 	io.ReadCloser
-	charge *charge
+	charge   *charge
+	ctx      context.Context
+	deadline time.Time
+}
+
+// newChargedBody returns one that does not wait under HTTP/2: its unread bytes would fill the connection's window, and so
+// stop the requests whose memory it waits for.
+func newChargedBody(request *http.Request, share *charge) chargedBody {
+	body := chargedBody{ReadCloser: request.Body, charge: share, ctx: request.Context()}
+	if request.ProtoMajor == 1 {
+		body.deadline = time.Now().Add(defaultTimeout)
+	}
+	return body
 }
 
 func (b chargedBody) Read(buffer []byte) (int, error) {
 	byteCount, err := b.ReadCloser.Read(buffer)
-	if overload := b.charge.add(&b.charge.requestBytes, byteCount); overload != nil {
+	if overload := b.charge.waitForRequestBytes(b.ctx, b.deadline, byteCount); overload != nil {
 		return byteCount, convertError(overload)
 	}
 	return byteCount, err
@@ -124,11 +182,11 @@ func (b watchBody) Read(buffer []byte) (int, error) {
 // stream. The number of watches is limited as that of client connections.
 func (g *Gateway) limitWatchRequests(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		share, controller := &charge{admission: &g.watchRequests}, http.NewResponseController(writer)
+		share, controller := g.watchRequests.newCharge(), http.NewResponseController(writer)
 		defer share.releaseBytes()
 		_ = controller.SetReadDeadline(time.Now().Add(transferTimeout)) // fails only if the connection is closed
 		request = request.WithContext(context.WithValue(request.Context(), requestKey{}, request))
-		request.Body = watchBody{chargedBody{request.Body, share}, controller}
+		request.Body = watchBody{chargedBody{ReadCloser: request.Body, charge: share, ctx: request.Context()}, controller}
 		next.ServeHTTP(streamWriter{writer}, request)
 	})
 }
@@ -141,12 +199,12 @@ func (a *admission) limitRequests(next http.Handler) http.Handler {
 			writeError(writer, request, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("more than %d calls are in progress", maxActiveRequests)))
 			return
 		}
-		share := &charge{admission: a}
+		share := a.newCharge()
 		defer share.releaseBytes()
 		controller, deadline := http.NewResponseController(writer), time.Now().Add(transferTimeout+maxTimeout)
 		_, _ = controller.SetReadDeadline(deadline), controller.SetWriteDeadline(deadline) // fail only if the connection is closed
 		request = request.WithContext(context.WithValue(request.Context(), chargeKey{}, share))
-		request.Body = chargedBody{request.Body, share}
+		request.Body = newChargedBody(request, share)
 		next.ServeHTTP(writer, request)
 	})
 }

@@ -20,7 +20,7 @@ func (authenticatingBackend) Authenticate(string, *tls.ConnectionState, string) 
 
 func TestPanicOfAHandlerIsLoggedAsAnError(t *testing.T) {
 	var output strings.Builder
-	gateway, mux := New(authenticatingBackend{}, nil, slog.New(slog.NewTextHandler(&output, nil))), http.NewServeMux()
+	gateway, mux := New(authenticatingBackend{}, nil, slog.New(slog.NewTextHandler(&output, nil)), testLimitBytes), http.NewServeMux()
 	gateway.register(mux)
 	gateway.sessions = nil // makes each handler panic
 	defer func() {

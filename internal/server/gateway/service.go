@@ -68,9 +68,11 @@ func (s service) runTransaction(ctx context.Context, options txn.Options, functi
 		}
 		options.MaxQueueDelay = getMaxQueueDelay(ctx)
 		share := ctx.Value(chargeKey{}).(*charge)
-		return pooled.Engine.Run(ctx, options, func(tx *txn.Tx) error {
-			share.resetReadBytes()
-			return function(ctx, tx, newEpoch(sessionServer.ClusterID))
+		return share.runWithinReadBudget(ctx, func() error {
+			return pooled.Engine.Run(ctx, options, func(tx *txn.Tx) error {
+				share.resetReadBytes()
+				return function(ctx, tx, newEpoch(sessionServer.ClusterID))
+			})
 		})
 	})
 }
@@ -90,6 +92,9 @@ func runView[Response any](
 func (s service) Get(ctx context.Context, request *qgraphv1.GetRequest) (*qgraphv1.GetResponse, error) {
 	return runView(ctx, s, request.Background, func(tx *txn.Tx, versions epoch) (*qgraphv1.GetResponse, error) {
 		objects, err := readObjects(tx, request.Keys)
+		if err == nil { // a repeated key is read once, and sent each time
+			err = ctx.Value(chargeKey{}).(*charge).raiseReadBytes(measureObjects(objects))
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -140,19 +145,26 @@ func readObjects(tx *txn.Tx, keys []string) ([]txn.Object, error) {
 	if err != nil {
 		return nil, err
 	}
-	objects, byteCount := make([]txn.Object, len(keys)), 0
+	objects := make([]txn.Object, len(keys))
 	for index, key := range keys {
 		position, _ := slices.BinarySearch(distinctKeys, key)
 		objects[index] = distinct[position]
+	}
+	if measureObjects(objects) > maxReadBytes {
+		return nil, errReadTooLarge
+	}
+	return objects, nil
+}
+
+// measureObjects stops counting beyond maxReadBytes.
+func measureObjects(objects []txn.Object) (byteCount int) {
+	for index := 0; index < len(objects) && byteCount <= maxReadBytes; index++ {
 		byteCount += len(objects[index].Value)
 		for _, ref := range objects[index].Refs {
 			byteCount += len(ref.Label) + len(ref.Key)
 		}
-		if byteCount > maxReadBytes {
-			return nil, errReadTooLarge
-		}
 	}
-	return objects, nil
+	return byteCount
 }
 
 func (s service) Scan(ctx context.Context, request *qgraphv1.ScanRequest) (*qgraphv1.ScanResponse, error) {

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// unchargedMessageBytes lets small messages pass while large ones have used up maxActiveBytes.
+	// unchargedMessageBytes lets small messages pass while large ones have used up a budget.
 	unchargedMessageBytes = 32 << 10
 	// chunkBytes takes half of the TypeScript client's default ping timeout on a link of 128 kbit/s.
 	chunkBytes = 16 << 10
@@ -185,9 +185,10 @@ func (a *admission) readMessage(ctx context.Context, socket *websocket.Conn, con
 	if confirmsProgress {
 		reader = &uploadReader{Reader: reader, ctx: ctx, socket: socket, timer: timer, confirmedAt: time.Now()}
 	}
-	share := &charge{admission: a}
+	share := a.newCharge()
 	defer share.releaseBytes()
-	return io.ReadAll(io.MultiReader(bytes.NewReader(start), chargedBody{io.NopCloser(reader), share}))
+	body := chargedBody{io.NopCloser(reader), share, ctx, time.Now().Add(defaultTimeout)}
+	return io.ReadAll(io.MultiReader(bytes.NewReader(start), body))
 }
 
 // rawMessage is a transport.Message that stays encoded.

@@ -130,9 +130,9 @@ func (s service) Watch(ctx context.Context, request *qgraphv1.WatchRequest, stre
 
 // decodeWatchRequest charges encoded while it is decoded, because its sender may have no credential.
 func (g *Gateway) decodeWatchRequest(encoded []byte, request *qgraphv1.WatchRequest) *connect.Error {
-	share := &charge{admission: &g.watchRequests}
+	share := g.watchRequests.newCharge()
 	defer share.releaseBytes()
-	if err := share.add(&share.requestBytes, len(encoded)); err != nil && len(encoded) > unchargedMessageBytes {
+	if err := share.addRequestBytes(len(encoded)); err != nil && len(encoded) > unchargedMessageBytes {
 		return connect.NewError(connect.CodeResourceExhausted, err)
 	}
 	if err := (jsonCodec{}).Unmarshal(encoded, request); err != nil {

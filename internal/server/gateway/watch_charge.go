@@ -10,8 +10,9 @@ import (
 
 // watchBudget counts the bytes that watches are loading or sending. Calls do not share it, so no watch makes one fail.
 type watchBudget struct {
-	byteCount atomic.Int64
-	// exemptCharge may load beyond maxActiveBytes. Otherwise partial loads could block each other.
+	limitBytes int
+	byteCount  atomic.Int64
+	// exemptCharge may load beyond limitBytes. Otherwise partial loads could block each other.
 	exemptCharge atomic.Pointer[watchCharge]
 }
 
@@ -25,7 +26,7 @@ type watchCharge struct {
 	isRefused     atomic.Bool  // the last such response exceeded the budget
 }
 
-var errWatchesOverloaded = fmt.Errorf("%w: the HTTP watches that are loading or sending hold more than %d MiB", txn.ErrOverloaded, maxActiveBytes>>20)
+var errWatchesOverloaded = fmt.Errorf("%w: the HTTP watches that are loading or sending have their share of the server's memory", txn.ErrOverloaded)
 
 func (c *watchCharge) setBytes(loadingBytes, heldBytes int) {
 	c.budget.byteCount.Add(int64(loadingBytes + heldBytes - c.loadingBytes - c.heldBytes))
@@ -49,7 +50,7 @@ func (c *watchCharge) chargeResponse(request *wire.Request, byteCount int) error
 	case loadingBytes > maxReadBytes:
 		return errReadTooLarge
 	}
-	fits := loadingBytes <= unchargedMessageBytes || budget.byteCount.Load()+int64(byteCount) <= maxActiveBytes
+	fits := loadingBytes <= unchargedMessageBytes || budget.byteCount.Load()+int64(byteCount) <= int64(budget.limitBytes)
 	if !fits && budget.exemptCharge.Load() != c && !budget.exemptCharge.CompareAndSwap(nil, c) {
 		c.isRefused.Store(true)
 		return errWatchesOverloaded // the watcher repeats the request after a backoff
