@@ -113,7 +113,9 @@ func (s *Sequencer) addMember(b *Batch, t *Transaction, isVisible bool) {
 			}
 		} else if o.IsPut && access.IsPut {
 			o.overwritten = append(o.overwritten, wire.Body{Content: o.Content, Exists: true})
-			b.byteCount += len(o.Content) // b keeps it, and the change feed lists it
+			if t.ListsWrites {
+				b.byteCount += len(o.Content)
+			}
 		}
 		if access.IsPut {
 			b.byteCount += len(access.Content) - len(o.Content)

@@ -301,3 +301,17 @@ func TestRepeatedRefusalsDetachATransactionOnlyIfItMayHaveCausedThem(t *testing.
 		})
 	}
 }
+
+func TestBatchCountsTheOverwrittenPutsThatItLists(t *testing.T) {
+	const valueBytes = 60 << 10
+	for listsWrites, expectedCount := range map[bool]int{true: maxBatchBytes/valueBytes + 1, false: maxBatchMembers} {
+		s, b := New(0, nil), &Batch{queue: new(queue)}
+		for !b.isFull() {
+			put := rwset.Access{Key: "0", KeyHash: keyspace.HashKey("0"), IsPut: true, Content: make([]byte, valueBytes)}
+			s.addMember(b, &Transaction{Accesses: []rwset.Access{put}, ListsWrites: listsWrites}, true)
+		}
+		if len(b.Members) != expectedCount {
+			t.Errorf("with ListsWrites = %v, a full batch has %d members, expected %d", listsWrites, len(b.Members), expectedCount)
+		}
+	}
+}

@@ -60,6 +60,8 @@ type Transaction struct {
 	HasDefaultDelay bool
 	// LatestStart is the time after which no run starts.
 	LatestStart time.Duration
+	// ListsWrites is set if its attempt also carries the puts that it overwrites, for the change feed (H7).
+	ListsWrites bool
 	// Owner is for the Environment.
 	Owner any
 

@@ -63,7 +63,7 @@ func (q *queue) addCall(c *call) {
 	c.sequenced = sequencer.Transaction{
 		Owner: c, Key: c.request.Key, Priority: cmp.Or(c.request.Priority, c.request.AttemptTime),
 		MaxQueueDelay: c.request.GetMaxQueueDelay(), HasDefaultDelay: c.request.MaxQueueDelayMs == 0,
-		LatestStart: c.deadline - timeout/commitTimeDivisor,
+		LatestStart: c.deadline - timeout/commitTimeDivisor, ListsWrites: q.worker.retainsChanges.Load(),
 	}
 	now := q.lock()
 	defer q.unlock()

@@ -1,0 +1,101 @@
+package server
+
+import (
+	"log/slog"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/net/transport"
+	"github.com/dalmoor-freight/qgraph/internal/testing/bubble"
+)
+
+const resultBytes = 400 << 10
+
+func newOutputInstance() *instance {
+	s := &Server{metrics: newMetrics(), logger: slog.New(slog.DiscardHandler)}
+	s.output = outputBudget{OutputAccount: transport.NewOutputAccount(), limitBytes: divideMemory(256 << 20).outputBytes}
+	return &instance{server: s, sessions: map[uint32]*session{}}
+}
+
+// addPipeSession returns a session whose output waits until the test reads it from the other end.
+func addPipeSession(t *testing.T, i *instance) (*session, net.Conn) {
+	clientSide, serverSide := net.Pipe()
+	s := &session{server: i.server, instance: i, conn: transport.NewConn(serverSide, transport.Options{MaxQueueBytes: maxClientQueueBytes})}
+	s.conn.ChargeOutput(i.server.output.OutputAccount)
+	t.Cleanup(s.conn.Close)
+	i.sessions[uint32(len(i.sessions))] = s
+	return s, clientSide
+}
+
+// answerRead reports whether s has sent a result of byteCount, and not deferred it.
+func answerRead(t *testing.T, s *session, byteCount int) bool {
+	s.recordReads([]*wire.Request{{Id: 1, Operation: &wire.Request_Read{}}})
+	batch := &wire.ResponseBatch{Responses: []*wire.Response{{Id: 1, Items: []*wire.Item{{Content: make([]byte, byteCount)}}}}}
+	s.deferLargeReads(batch.Responses, s.conn.GetQueuedBytes)
+	if err := s.conn.Send(batch); err != nil {
+		t.Fatal(err)
+	}
+	return batch.Responses[0].Failure == nil
+}
+
+func TestSlowReadersShareOneOutputBudget(t *testing.T) {
+	const clientCount, readCount = 20, 20
+	bubble.Run(t, func(t *testing.T) {
+		i, sentBytes := newOutputInstance(), 0
+		for range clientCount {
+			s, _ := addPipeSession(t, i)
+			for index := range readCount {
+				if answerRead(t, s, resultBytes) {
+					sentBytes += resultBytes
+				} else if index == 0 {
+					t.Error("the first result of a client was deferred")
+				}
+			}
+		}
+		if sentBytes > i.server.output.limitBytes {
+			t.Errorf("%d bytes wait for the clients, expected at most %d", sentBytes, i.server.output.limitBytes)
+		}
+		for _, s := range i.sessions {
+			s.conn.Close()
+		}
+		if usedBytes := i.server.output.GetUsedBytes(); usedBytes != 0 {
+			t.Errorf("%d bytes remain charged, expected 0", usedBytes)
+		}
+	})
+}
+
+func TestFullOutputBudgetEvictsOnlyStalledClients(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		i := newOutputInstance()
+		slow, slowSide := addPipeSession(t, i)
+		for answerRead(t, slow, resultBytes) {
+		}
+		waiting, _ := addPipeSession(t, i)
+		for sessionCount, isSent := 0, true; isSent; sessionCount++ {
+			stalled, _ := addPipeSession(t, i)
+			if isSent = answerRead(t, stalled, 8*resultBytes); sessionCount > 20 {
+				t.Fatal("the output of stalled clients has no limit")
+			}
+		}
+		if !answerRead(t, waiting, smallReadBytes/2) {
+			t.Error("a small result was deferred")
+		}
+		waiting, _ = addPipeSession(t, i)
+		startTime := time.Now()
+		for !answerRead(t, waiting, resultBytes) {
+			if _, err := slowSide.Read(make([]byte, 100<<10)); err != nil || time.Since(startTime) > 2*maxOutputStall {
+				t.Fatalf("a result is still deferred after %v, and the slow client has got the error %v", time.Since(startTime), err)
+			}
+			waiting.conn.Close()
+			waiting, _ = addPipeSession(t, i)
+			time.Sleep(time.Second)
+			synctest.Wait()
+		}
+		if slow.isEvicted || time.Since(startTime) < maxOutputStall {
+			t.Errorf("the result was sent after %v, with slow.isEvicted = %v; expected %v and false", time.Since(startTime), slow.isEvicted, maxOutputStall)
+		}
+	})
+}
