@@ -9,7 +9,7 @@ import (
 )
 
 func TestOnlyReadsAreDeferred(t *testing.T) {
-	s, items := new(session), []*wire.Item{{Content: make([]byte, 2*smallReadBytes)}}
+	s, items := newUnconnectedSession(), []*wire.Item{{Content: make([]byte, 2*smallReadBytes)}}
 	s.recordReads([]*wire.Request{
 		{Id: 1, Operation: &wire.Request_Read{}}, {Id: 2, Operation: &wire.Request_Commit{}}, {Id: 3, Operation: &wire.Request_Call{}},
 	})
@@ -27,7 +27,7 @@ func TestOnlyReadsAreDeferred(t *testing.T) {
 
 // The results that are no longer deferred overflow the queue, which closes the connection.
 func TestDeferralEndsForAClientThatReadsNothing(t *testing.T) {
-	s, items := new(session), []*wire.Item{{Content: make([]byte, 2*smallReadBytes)}}
+	s, items := newUnconnectedSession(), []*wire.Item{{Content: make([]byte, 2*smallReadBytes)}}
 	for id := uint64(1); id <= maxDeferredReads+1; id++ {
 		s.recordReads([]*wire.Request{{Id: id, Operation: &wire.Request_Read{}}})
 		responses := []*wire.Response{{Id: id, Items: items}}
@@ -39,7 +39,7 @@ func TestDeferralEndsForAClientThatReadsNothing(t *testing.T) {
 }
 
 func TestPagesOfTheFeedAreDeferredBeyondTheQueueLimit(t *testing.T) {
-	s, page := new(session), &wire.FeedResponse{Page: make([]byte, maxReadQueueBytes)}
+	s, page := newUnconnectedSession(), &wire.FeedResponse{Page: make([]byte, maxReadQueueBytes)}
 	s.recordReads([]*wire.Request{{Id: 1, Operation: &wire.Request_Feed{}}, {Id: 2, Operation: &wire.Request_Feed{}}})
 	responses := []*wire.Response{{Id: 1, Feed: page}, {Id: 2, Feed: page}}
 	s.deferLargeReads(responses, func() int { return 0 })
@@ -58,7 +58,7 @@ func TestDeferredGrantHasTheKeysOfAllItsCopies(t *testing.T) {
 	expected := []*wire.Response{
 		responses[0].CloneVT(), {Id: 2, Grant: &wire.LockGrant{Lock: 2, StaleKeys: []string{"stale", "large", "small"}}},
 	}
-	new(session).deferLargeReads(responses, func() int { return 0 })
+	newUnconnectedSession().deferLargeReads(responses, func() int { return 0 })
 	for index, response := range responses {
 		if !proto.Equal(response, expected[index]) {
 			t.Errorf("response %d has the grant %v, %d items and %d pages, expected %v, %d and %d", response.Id, response.Grant,
@@ -70,7 +70,7 @@ func TestDeferredGrantHasTheKeysOfAllItsCopies(t *testing.T) {
 // The link carries 256 KiB per step. Watches fill the queue as package frontend lets them, and reads ask for more than the link carries.
 func TestWatchesAndReadsShareASaturatedLink(t *testing.T) {
 	const stepCount, stepBytes, itemBytes, watchQueueBytes = 1000, 256 << 10, 64 << 10, 12 << 20
-	s, items := new(session), []*wire.Item{{Content: make([]byte, itemBytes)}}
+	s, items := newUnconnectedSession(), []*wire.Item{{Content: make([]byte, itemBytes)}}
 	queuedBytes, readBytes, watchBytes := watchQueueBytes, 0, 0
 	for range stepCount {
 		for queuedBytes -= stepBytes; queuedBytes < watchQueueBytes; watchBytes += itemBytes {

@@ -14,9 +14,9 @@ import (
 
 const resultBytes = 400 << 10
 
-func newOutputInstance() *instance {
+func newOutputInstance(memoryBytes int) *instance {
 	s := &Server{metrics: newMetrics(), logger: slog.New(slog.DiscardHandler)}
-	s.output = outputBudget{OutputAccount: transport.NewOutputAccount(), limitBytes: divideMemory(256 << 20).outputBytes}
+	s.output = outputBudget{OutputAccount: transport.NewOutputAccount(), limitBytes: divideMemory(memoryBytes).outputBytes}
 	return &instance{server: s, sessions: map[uint32]*session{}}
 }
 
@@ -44,7 +44,7 @@ func answerRead(t *testing.T, s *session, byteCount int) bool {
 func TestSlowReadersShareOneOutputBudget(t *testing.T) {
 	const clientCount, readCount = 20, 20
 	bubble.Run(t, func(t *testing.T) {
-		i, sentBytes := newOutputInstance(), 0
+		i, sentBytes := newOutputInstance(256<<20), 0
 		for range clientCount {
 			s, _ := addPipeSession(t, i)
 			for index := range readCount {
@@ -69,7 +69,7 @@ func TestSlowReadersShareOneOutputBudget(t *testing.T) {
 
 func TestFullOutputBudgetEvictsOnlyStalledClients(t *testing.T) {
 	bubble.Run(t, func(t *testing.T) {
-		i := newOutputInstance()
+		i := newOutputInstance(256 << 20)
 		slow, slowSide := addPipeSession(t, i)
 		for answerRead(t, slow, resultBytes) {
 		}
@@ -98,4 +98,9 @@ func TestFullOutputBudgetEvictsOnlyStalledClients(t *testing.T) {
 			t.Errorf("the result was sent after %v, with slow.isEvicted = %v; expected %v and false", time.Since(startTime), slow.isEvicted, maxOutputStall)
 		}
 	})
+}
+
+// newUnconnectedSession returns the only session of a server with the default memory.
+func newUnconnectedSession() *session {
+	return &session{server: newOutputInstance(DefaultMemoryBytes).server}
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/fifo"
-	"github.com/dalmoor-freight/qgraph/internal/base/queuedelay"
 	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
@@ -25,24 +24,24 @@ var notAdmitted = &wire.Failure{
 	Code: wire.Code_CODE_OVERLOADED, IsSaturated: true, Message: "the server receives more calls than the cluster completes",
 }
 
-// admission runs as many calls at once as its concurrencyLimit allows. The others wait in a queue, under the rule of package
-// queuedelay. The grants to clients do not apply: all calls would share one, and bear the reduction that others cause.
+// admission runs as many calls at once as its concurrencyLimit allows. The others wait in a queue per function, under the rule
+// of package queuedelay, and the queues take turns. The grants to clients do not apply: all calls would share one, and bear the reduction that others cause.
 type admission struct {
 	worker *Worker
 
 	mutex     sync.Mutex
 	limit     concurrencyLimit
 	slots     slotCounts
-	waiters   []admissionWaiter
-	limiter   queuedelay.Limiter
-	progress  queueProgress
+	functions functionTable
+	// waiting has the functions with waiters, in the order of their next turns.
+	waiting   []*functionQueue
 	hasTicker bool
 }
 
 type admissionWaiter struct {
 	call                *call
 	arrivedAt, maxDelay time.Duration
-	progress            queueProgress // of the admission, at arrivedAt
+	progress            queueProgress // of its function, at arrivedAt
 }
 
 // queueProgress measures the rate at which waiters start.
@@ -54,11 +53,11 @@ type queueProgress struct {
 
 // admitCall adds c to its queue, now or once the server has capacity, or refuses it.
 func (a *admission) admitCall(c *call, now time.Duration) {
-	c.slot.admission = a
 	a.mutex.Lock()
-	switch {
-	case len(a.waiters) == 0 && a.hasFreeSlotLocked(now):
-		a.startCallLocked(c, now)
+	f := a.functions.openQueue(c.request.Name, now)
+	switch c.slot.admission, c.slot.function = a, f; {
+	case len(f.waiters) == 0 && a.hasFreeSlotLocked(f, now):
+		c.slot.startLocked(now)
 		a.mutex.Unlock()
 		a.worker.queues[c.request.Shard].addCall(c)
 	case a.enqueueLocked(c, now):
@@ -69,13 +68,13 @@ func (a *admission) admitCall(c *call, now time.Duration) {
 	}
 }
 
-func (a *admission) hasFreeSlotLocked(now time.Duration) bool {
-	heldCount := a.slots.countHeld(now)
-	return heldCount < int(a.limit.count) && a.limit.hasCommitMemory(heldCount+1)
+func (a *admission) hasFreeSlotLocked(f *functionQueue, now time.Duration) bool {
+	return a.slots.countHeld(now) < int(a.limit.count) && a.functions.hasCommitMemory(f, f.slots.countHeld(now)+1, now)
 }
 
-// recordCommit takes a commit that is about to be sent. A batch writes an object once, however many of its calls have changed it.
-func (a *admission) recordCommit(commit *wire.Commit) {
+// recordCommit takes a commit that is about to be sent. findWriter returns each of its memberCount members, or nil for one without
+// writes. A batch writes an object once, however many of its calls have changed it.
+func (a *admission) recordCommit(commit *wire.Commit, memberCount int, findWriter func(index int) *call) {
 	callCount, writtenBytes := 0, 0
 	for _, part := range commit.Parts {
 		callCount += len(part.Calls)
@@ -83,63 +82,76 @@ func (a *admission) recordCommit(commit *wire.Commit) {
 			writtenBytes += len(write.Key) + len(write.Content)
 		}
 	}
-	a.recordWrites(callCount, writtenBytes)
-}
-
-// recordWrites takes the sum of the writtenBytes of callCount calls.
-func (a *admission) recordWrites(callCount, writtenBytes int) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.limit.recordWrites(callCount, writtenBytes, a.worker.replicas.GetCallLoad())
+	a.functions.maxWrittenBytes = float64(a.worker.replicas.GetCallLoad().MaxWrittenBytes)
+	for index := range memberCount {
+		if c := findWriter(index); c != nil {
+			c.slot.function.recordWrites(float64(writtenBytes)/float64(callCount), a.limit.count)
+		}
+	}
 }
 
-func (a *admission) startCallLocked(c *call, now time.Duration) {
-	c.slot.startedAt, c.slot.period = now, a.slots.acquire(now)
+// recordReadOnlyCall takes a call that has completed without a commit.
+func (a *admission) recordReadOnlyCall(c *call) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	c.slot.function.recordWrites(0, a.limit.count)
 }
 
 // enqueueLocked reports whether c may wait. Half of its timeout is left for the sequencer's queue and the commit.
 func (a *admission) enqueueLocked(c *call, now time.Duration) bool {
-	maxDelay, oldestAge := c.request.GetTimeout()/2, time.Duration(0)
+	f, maxDelay, oldestAge := c.slot.function, c.request.GetTimeout()/2, time.Duration(0)
 	if c.request.MaxQueueDelayMs != 0 {
 		maxDelay = min(c.request.GetMaxQueueDelay(), maxDelay)
-	} else if a.exceedsExpectedWaitLocked(now, maxDelay/2) {
+	} else if a.exceedsExpectedWaitLocked(f, now, maxDelay/2) {
 		return false
 	}
-	if len(a.waiters) == 0 {
-		a.progress.lastStartAt = now
+	if len(f.waiters) == 0 {
+		f.progress.lastStartAt = now
 	} else {
-		oldestAge = now - a.waiters[0].arrivedAt
+		oldestAge = now - f.waiters[0].arrivedAt
 	}
-	if !a.limiter.Admit(now, maxDelay, oldestAge, len(a.waiters)) {
+	if !f.limiter.Admit(now, maxDelay, oldestAge, len(f.waiters)) {
 		return false
 	}
-	if a.waiters = append(a.waiters, admissionWaiter{c, now, maxDelay, a.progress}); !a.hasTicker {
+	if f.waiters = append(f.waiters, admissionWaiter{c, now, maxDelay, f.progress}); len(f.waiters) == 1 {
+		a.waiting = append(a.waiting, f)
+	}
+	if !a.hasTicker {
 		a.hasTicker = true
 		a.worker.startTask(a.runTicker)
 	}
 	return true
 }
 
-// exceedsExpectedWaitLocked reports whether an arrival would wait for over maxWait, at the rate that the queue has had during
+// exceedsExpectedWaitLocked reports whether an arrival would wait for over maxWait, at the rate that f has had during
 // the wait of its oldest call. That rate is the capacity only while the calls cause congestion.
-func (a *admission) exceedsExpectedWaitLocked(now, maxWait time.Duration) bool {
+func (a *admission) exceedsExpectedWaitLocked(f *functionQueue, now, maxWait time.Duration) bool {
 	const measuredWaitDivisor = 3
-	if len(a.waiters) == 0 || !a.limit.isCongested(now) {
+	if len(f.waiters) == 0 || !a.limit.isCongested(now) {
 		return false
 	}
-	earlier := a.waiters[0].progress
-	servingTime, startCount := a.progress.servingTime-earlier.servingTime, a.progress.startCount-earlier.startCount
-	return servingTime > maxWait/measuredWaitDivisor && servingTime*time.Duration(len(a.waiters)) > maxWait*time.Duration(startCount)
+	earlier := f.waiters[0].progress
+	servingTime, startCount := f.progress.servingTime-earlier.servingTime, f.progress.startCount-earlier.startCount
+	return servingTime > maxWait/measuredWaitDivisor && servingTime*time.Duration(len(f.waiters)) > maxWait*time.Duration(startCount)
 }
 
 // startWaitersLocked uses tasks, because its caller may hold the mutex of a queue.
 func (a *admission) startWaitersLocked(now time.Duration) {
-	for len(a.waiters) > 0 && a.hasFreeSlotLocked(now) {
-		waiter, progress := a.waiters[0], &a.progress
-		a.waiters = fifo.RemoveAt(a.waiters, 0)
+	for len(a.waiting) > 0 {
+		index := slices.IndexFunc(a.waiting, func(f *functionQueue) bool { return a.hasFreeSlotLocked(f, now) })
+		if index < 0 {
+			return
+		}
+		f := a.waiting[index]
+		waiter, progress := f.waiters[0], &f.progress
+		if f.waiters, a.waiting = fifo.RemoveAt(f.waiters, 0), slices.Delete(a.waiting, index, index+1); len(f.waiters) > 0 {
+			a.waiting = append(a.waiting, f)
+		}
 		*progress = queueProgress{progress.startCount + 1, progress.servingTime + min(now-progress.lastStartAt, timeouts.Poll), now}
-		a.limiter.RecordStart(now, now-waiter.arrivedAt)
-		a.startCallLocked(waiter.call, now)
+		f.limiter.RecordStart(now, now-waiter.arrivedAt)
+		waiter.call.slot.startLocked(now)
 		a.worker.startTask(func(context.Context) { a.worker.queues[waiter.call.request.Shard].addCall(waiter.call) })
 	}
 }
@@ -158,19 +170,23 @@ func (a *admission) runTicker(ctx context.Context) {
 func (a *admission) advance(now time.Duration) (expired []*call, hasWaiters bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if len(a.waiters) > 0 {
-		a.limit.recordWait(now, a.worker.replicas.GetCallLoad())
+	if len(a.waiting) > 0 {
+		needsSlots := func(f *functionQueue) bool { return a.functions.hasCommitMemory(f, int(a.limit.count), now) }
+		a.limit.recordWait(now, a.worker.replicas.GetCallLoad(), slices.ContainsFunc(a.waiting, needsSlots))
 	}
 	a.startWaitersLocked(now)
-	length := len(a.waiters)
-	a.waiters = slices.DeleteFunc(a.waiters, func(waiter admissionWaiter) bool {
-		isExpired := now-waiter.arrivedAt >= waiter.maxDelay
-		if isExpired {
-			expired = append(expired, waiter.call)
-			a.limiter.RecordExpiry(now, waiter.maxDelay, length-len(expired))
-		}
-		return isExpired
+	a.waiting = slices.DeleteFunc(a.waiting, func(f *functionQueue) bool {
+		length := len(f.waiters)
+		f.waiters = slices.DeleteFunc(f.waiters, func(waiter admissionWaiter) bool {
+			isExpired := now-waiter.arrivedAt >= waiter.maxDelay
+			if isExpired {
+				expired, length = append(expired, waiter.call), length-1
+				f.limiter.RecordExpiry(now, waiter.maxDelay, length)
+			}
+			return isExpired
+		})
+		return length == 0
 	})
-	a.hasTicker = len(a.waiters) > 0
+	a.hasTicker = len(a.waiting) > 0
 	return expired, a.hasTicker
 }

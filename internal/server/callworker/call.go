@@ -71,7 +71,7 @@ func (c *call) buildOptions(sequence txn.Sequence) txn.Options {
 func (w *Worker) finishCall(c *call, err error) {
 	isComplete := err == nil || convertFunctionError(err) != nil
 	if isComplete && !c.isInAttempt.Load() {
-		w.admission.recordWrites(1, 0)
+		w.admission.recordReadOnlyCall(c)
 	}
 	c.slot.finish(isComplete)
 	if c.reply(c.buildResponse(err)); c.function != nil {

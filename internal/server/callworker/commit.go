@@ -31,7 +31,12 @@ func (q *queue) StartAttempt(b *sequencer.Batch) {
 	a := &attempt{queue: q, batch: b}
 	if commit := &a.commit; b.HasWrites() {
 		q.buildCommit(commit, b, parts, groupChanges)
-		q.worker.admission.recordCommit(commit)
+		q.worker.admission.recordCommit(commit, len(b.Members), func(index int) *call {
+			if t := b.Members[index]; t.HasWrites() {
+				return t.Owner.(*call)
+			}
+			return nil
+		})
 		commit.CatalogVersion = indexing.Prefixes.GetCatalogVersion()
 		a.request.Operation, a.operation.Commit, parts = &a.operation, commit, commit.Parts
 		a.acknowledgement = wire.Acknowledge{AttemptTime: commit.AttemptTime, AttemptNonce: commit.AttemptNonce, Shard: q.shard}

@@ -12,8 +12,6 @@ import (
 const (
 	// minLimit is the number of calls that is never the cause of congestion.
 	minLimit = 32
-	// minLargeWriteLimit calls may run at once however much they write.
-	minLargeWriteLimit = 8
 	// A call that runs for lateLatency plus lateSyncCount syncs is late. That bounds the queues which the event loop
 	// does not see: those of the runs, and of other servers.
 	lateLatency   = 2 * timeouts.Stall
@@ -27,29 +25,17 @@ const (
 
 // concurrencyLimit is the number of calls that may run at once. It falls only if fewer calls would be faster: if their own
 // requests congest the event loop, or if they are all late. Otherwise it doubles per round trip, while calls need that.
-// Calls with large writes get fewer slots than count, so that their commits fit in the replicas' memory.
+// A function with large writes gets fewer slots than count (functionTable.hasCommitMemory).
 type concurrencyLimit struct {
 	count float64
 	// lateSince is the end of the first of the consecutive late calls, or 0.
 	lateSince      time.Duration
 	congestedUntil time.Duration
-	// meanWrittenBytes is the mean of about the last count calls. The size of a call's own writes is unknown at its admission.
-	meanWrittenBytes, maxWrittenBytes float64
 }
 
 func newConcurrencyLimit() concurrencyLimit { return concurrencyLimit{count: workcost.InitialLimit} }
 
 func (l *concurrencyLimit) isCongested(now time.Duration) bool { return now < l.congestedUntil }
-
-// hasCommitMemory reports whether the writes of callCount calls fit in scheduler.CallLoad.MaxWrittenBytes.
-func (l *concurrencyLimit) hasCommitMemory(callCount int) bool {
-	return callCount <= minLargeWriteLimit || float64(callCount)*l.meanWrittenBytes <= l.maxWrittenBytes
-}
-
-func (l *concurrencyLimit) recordWrites(callCount, writtenBytes int, load scheduler.CallLoad) {
-	l.meanWrittenBytes += (float64(writtenBytes) - float64(callCount)*l.meanWrittenBytes) / max(l.count, float64(callCount))
-	l.maxWrittenBytes = float64(load.MaxWrittenBytes)
-}
 
 // recordCall takes a call that has run from startedAt to now, beside runningCount others.
 func (l *concurrencyLimit) recordCall(startedAt, now time.Duration, runningCount int, load scheduler.CallLoad) {
@@ -76,11 +62,11 @@ func (l *concurrencyLimit) recordCall(startedAt, now time.Duration, runningCount
 }
 
 // recordWait follows each tickInterval in which calls have waited. The running ones may not end for seconds, if they need a
-// shard without a leader.
-func (l *concurrencyLimit) recordWait(now time.Duration, load scheduler.CallLoad) {
+// shard without a leader. needsSlots is false if only the size of their writes keeps them waiting.
+func (l *concurrencyLimit) recordWait(now time.Duration, load scheduler.CallLoad, needsSlots bool) {
 	if load.Congestion > 1 {
 		l.congestedUntil = now + timeouts.Settling
-	} else if !l.isCongested(now) && l.lateSince == 0 && l.hasCommitMemory(int(l.count)) {
+	} else if !l.isCongested(now) && l.lateSince == 0 && needsSlots {
 		l.count *= blockedGrowth
 	}
 }

@@ -26,7 +26,12 @@ func (r recordingRuntime) Call(
 	}
 	if commit := request.GetCommit(); commit != nil {
 		addCallRecords(commit, options.Members)
-		r.admission.recordCommit(commit)
+		r.admission.recordCommit(commit, len(options.Members), func(index int) *call {
+			if member := options.Members[index]; member.HasWrites {
+				return member.Tag.(*call)
+			}
+			return nil
+		})
 	}
 	response, sent, err = r.Runtime.Call(ctx, request, options)
 	for _, member := range options.Members {

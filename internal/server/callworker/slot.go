@@ -45,10 +45,25 @@ func (s *slotCounts) release(period int64) {
 
 // slot is the right of one call to run, and its txn.Slot. The mutex of admission guards the later fields.
 type slot struct {
-	admission *admission
-	period    int64 // 0 unless it is held
+	admission              *admission
+	function               *functionQueue
+	period, functionPeriod int64 // 0 unless it is held
 	// startedAt is 0 unless the slot has been held ever since, so that the call's latency measures the capacity.
 	startedAt time.Duration
+}
+
+func (s *slot) startLocked(now time.Duration) {
+	s.startedAt = now
+	s.acquireLocked(now)
+}
+
+func (s *slot) acquireLocked(now time.Duration) {
+	s.period, s.functionPeriod = s.admission.slots.acquire(now), s.function.slots.acquire(now)
+}
+
+func (s *slot) releaseLocked() {
+	s.function.slots.release(s.functionPeriod)
+	s.admission.slots.release(s.period)
 }
 
 // Release implements txn.Slot.
@@ -59,8 +74,8 @@ func (s *slot) Resume() {
 	a := s.admission
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.slots.release(s.period)
-	s.period = a.slots.acquire(a.worker.runtime.GetMonotonicTime())
+	s.releaseLocked()
+	s.acquireLocked(a.worker.runtime.GetMonotonicTime())
 }
 
 // finish releases s. isComplete is false if the call has failed or goes on.
@@ -69,9 +84,9 @@ func (s *slot) finish(isComplete bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	now := a.worker.runtime.GetMonotonicTime()
-	if a.slots.release(s.period); isComplete && s.startedAt != 0 {
+	if s.releaseLocked(); isComplete && s.startedAt != 0 {
 		a.limit.recordCall(s.startedAt, now, a.slots.countHeld(now), a.worker.replicas.GetCallLoad())
 	}
-	s.period, s.startedAt = 0, 0
+	s.period, s.functionPeriod, s.startedAt = 0, 0, 0
 	a.startWaitersLocked(now)
 }

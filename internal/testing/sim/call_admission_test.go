@@ -125,3 +125,32 @@ func TestBurstOfCallsWithLargeWritesFitsInCommitMemory(t *testing.T) {
 			commitCount, callCount, peakBytes, maxRunningBytes)
 	}
 }
+
+// The large calls wait for over a second for the server's memory for commits.
+func TestBacklogOfCallsWithLargeWritesDelaysNoOtherFunction(t *testing.T) {
+	t.Parallel()
+	const memoryBytes, valueBytes, largeCount, duration = 256 << 20, 60_000, 300, time.Second
+	c := startPlacedCluster(t, 5, 5, 20*time.Millisecond, func(c *config) {
+		limits := node.DefaultLimits(memoryBytes)
+		c.limits.CommitBytes, c.limits.UnsyncedLogBytes = limits.CommitBytes, limits.UnsyncedLogBytes
+	})
+	c.addLoadClients(10)
+	small := c.startCallStream("small calls", 100, duration, c.drawNewKeys(0))
+	value, writer := make([]byte, valueBytes), c.addClient(0)
+	for range largeCount {
+		c.startTask(func(running *task) {
+			key := c.drawNewKeys(0)()[0]
+			defer (&caller{writer, running, hotTimeout}).applyTimeout()()
+			running.calledFunction = func(tx *txn.Tx, _ mixedload.Client, _ wire.AttemptID) ([]byte, error) {
+				return nil, tx.Put(key, value)
+			}
+			if _, err := writer.engine.Call(running, txn.Options{}, "large", key, nil); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	c.advance(duration + hotTimeout)
+	if err := checkLatencies(small, 200*time.Millisecond); err != nil {
+		t.Error(err)
+	}
+}
