@@ -281,7 +281,7 @@ func (i *instance) SendToClient(client uint32, batch *wire.ResponseBatch) {
 // GetClientQueueBytes implements node.Environment.
 func (i *instance) GetClientQueueBytes(client uint32) int {
 	if session := i.sessions[client]; session != nil {
-		return session.conn.GetQueuedBytes()
+		return i.server.output.weighBacklog(session.conn.GetQueuedBytes())
 	}
 	return 0
 }
