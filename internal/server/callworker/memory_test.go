@@ -50,6 +50,7 @@ func (*blockingServer) GetClusterTime() uint64                          { return
 func (s *blockingServer) DrawRandom() uint64                            { return s.lastRandom.Add(2) }
 func (*blockingServer) FindVotedVersion(uint32, uint64) uint64          { return 0 }
 func (*blockingServer) InspectCall(uint32, wire.AttemptID) (bool, bool) { return true, false }
+func (*blockingServer) IsBlockedByOutage([]txn.Access) bool             { return false }
 func (*blockingServer) GetCallLoad() scheduler.CallLoad {
 	return scheduler.CallLoad{MaxWrittenBytes: 1 << 30}
 }
