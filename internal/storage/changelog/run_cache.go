@@ -41,7 +41,8 @@ type runCache struct {
 	recent, older map[runKey]*run
 	recentBytes   int
 	// timeBounds saves the pages of merged runs from reading the next block of each, which may be large and hours later.
-	timeBounds map[runKey]timeBound
+	timeBounds    map[runKey]timeBound
+	areBoundsUsed bool // since the last DropUnusedReads
 }
 
 // timeBound states that a run has no change between two times.
@@ -53,6 +54,7 @@ const maxTimeBoundCount = 1 << 14
 func (c *runCache) findLowestTime(key runKey, after committime.Time) committime.Time {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.areBoundsUsed = true
 	if bound := c.timeBounds[key]; bound.after <= after {
 		return bound.lowestTime
 	}
@@ -112,7 +114,10 @@ func (c *runCache) startGenerationLocked() { c.older, c.recent, c.recentBytes = 
 func (l *Log) DropUnusedReads() {
 	l.runs.mutex.Lock()
 	defer l.runs.mutex.Unlock()
-	l.runs.startGenerationLocked()
+	if l.runs.startGenerationLocked(); !l.runs.areBoundsUsed {
+		l.runs.timeBounds = nil // their keys pin segments
+	}
+	l.runs.areBoundsUsed = false
 }
 
 func loadRun(snapshot storage.Snapshot, s *segment, shard uint32) (changes []loggedChange, _ error) {
