@@ -69,6 +69,10 @@ func newImportCommand() *cobra.Command {
 
 func importObjects(ctx context.Context, connected *session.Session, input io.Reader, options importer.Options, skipsPlacement bool, progress *progressPrinter) (string, error) {
 	progress.Start("importing objects", -1)
+	firstServer, err := connected.GetSessionServer(ctx)
+	if err != nil {
+		return "", err
+	}
 	loader, err := bulk.NewLoader(ctx, connected, txn.Options{}, progress.Advance)
 	if err != nil {
 		return "", err
@@ -96,6 +100,11 @@ func importObjects(ctx context.Context, connected *session.Session, input io.Rea
 	err = importer.Read(input, options, importer.Handler{HandleObject: addObject, HandleNotice: progress.Report, HandleBadRow: reportBadRow})
 	err = cmp.Or(err, placer.Finish()) // the rows before a fatal one are written too
 	count := progress.finish()
+	if err == nil {
+		if err := connected.CheckCommitsRetained(ctx, firstServer.ClusterID); err != nil {
+			return "", fmt.Errorf("%w; run the import again", err)
+		}
+	}
 	summary := fmt.Sprintf("imported %d objects", count-deletionCount)
 	if options.Duplicates == importer.DuplicatesLast {
 		summary = fmt.Sprintf("imported %d rows (the last of each key wins)", count-deletionCount)

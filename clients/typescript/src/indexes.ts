@@ -101,8 +101,8 @@ async function checkCreation({ router, deadline }: Requester, name: string | und
 }
 
 /** Throws if the client has moved between two responses, because an ID of an index is valid in one cluster. */
-function checkSameCluster({ clusterId: expected }: wire.IndexResponse, { clusterId: actual }: wire.IndexResponse): void {
-  if (expected !== 0n && actual !== 0n && actual !== expected) throw markUnknownOutcome(newClusterChangedError(expected, actual), true);
+export function checkSameCluster({ clusterId: expected }: { clusterId: bigint }, { clusterId: actual }: { clusterId: bigint }, subject = "index"): void {
+  if (expected !== 0n && actual !== 0n && actual !== expected) throw markUnknownOutcome(newClusterChangedError(expected, actual), true, subject);
 }
 
 /** Returns `error` itself if it shows that no copy of a creation or drop can take effect. */

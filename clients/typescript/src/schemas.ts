@@ -1,7 +1,7 @@
 import type { MessageInitShape } from "@bufbuild/protobuf";
 import { type CallOptions, drawDelayMs } from "./deadline.js";
 import { hasCode, QGraphError } from "./errors.js";
-import { markUnknownOutcome, pollBackoff } from "./indexes.js";
+import { checkSameCluster, markUnknownOutcome, pollBackoff } from "./indexes.js";
 import { checkText, limits } from "./keyspace.js";
 import { Requester } from "./requester.js";
 import * as wire from "./wire.js";
@@ -42,9 +42,9 @@ export interface SchemaList {
 type SchemaRequest = MessageInitShape<typeof wire.SchemaRequestSchema> & { $typeName?: never };
 
 async function sendRequest(requester: Requester, schemas: SchemaRequest): Promise<wire.SchemaResponse> {
-  const response = (await requester.call({ case: "indexes", value: { schemas } })).indexes?.schemas;
-  if (!response) throw new QGraphError("invalid", "the server has no schemas; upgrade it");
-  return response;
+  const { indexes } = await requester.call({ case: "indexes", value: { schemas } });
+  if (!indexes?.schemas) throw new QGraphError("invalid", "the server has no schemas; upgrade it");
+  return { ...indexes.schemas, clusterId: indexes.clusterId };
 }
 
 /** Uses a requester of its own, so that its failovers do not count as repetitions of a change. */
@@ -70,6 +70,7 @@ async function changeSchema(requester: Requester, change: SchemaRequest, expecte
     if (isRepeated) throw new QGraphError("unavailable", "unavailable: the outcome is unknown: a response was lost during other calls about that schema");
     if (expectedVersion !== undefined) throw new QGraphError("outdated_version", `another request about that prefix has followed version ${expectedVersion}; list the schemas again`);
   }
+  const changed = listed;
   for (let pollCount = 0; listed.enforcedChangeCount < changeCount; pollCount++) {
     await requester.deadline.sleep(drawDelayMs(pollBackoff, pollCount >> 2));
     try {
@@ -77,6 +78,7 @@ async function changeSchema(requester: Requester, change: SchemaRequest, expecte
     } catch (error) {
       if (!hasCode(error, "unavailable", "overloaded")) throw error;
     }
+    checkSameCluster(changed, listed, "schema");
   }
 }
 

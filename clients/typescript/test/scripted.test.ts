@@ -470,6 +470,16 @@ test("the wait for an index does not take that with the same ID in another clust
   await assert.rejects(client.createIndex({ name: "rank", fields: ["rank"] }), { code: "unavailable" });
 });
 
+test("the wait for a schema does not take the counts of another cluster for its enforcement", async (context) => {
+  let requestCount = 0;
+  const answerSchemas: Answer = () => {
+    const [clusterId, enforcedChangeCount] = ++requestCount <= 2 ? [1n, 0n] : [2n, 9n];
+    return { indexes: create(wire.IndexResponseSchema, { clusterId, schemas: { changeCount: 1n, enforcedChangeCount } }) };
+  };
+  const client = await connect(context, (await startServer(context, () => answerSchemas)).address);
+  await assert.rejects(client.setSchema("load/", true), { code: "unavailable" });
+});
+
 test("createIndex sends no new definition below cluster version 3", async (context) => {
   const createdNames: string[] = [];
   const indexes = create(wire.IndexResponseSchema, { id: 1n, indexes: [{ id: 1n, definition: { name: "old" }, state: wire.IndexState.READY }] });

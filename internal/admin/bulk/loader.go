@@ -211,7 +211,7 @@ func newLoader(ctx context.Context, engine *txn.Engine, shardCount uint32, optio
 					objects, err = l.writeBatch(objects)
 					return err
 				})
-				if errors.Is(err, txn.ErrUniqueViolation) {
+				if errors.Is(err, txn.ErrUniqueViolation) || errors.Is(err, txn.ErrTooLarge) && objects[0].update != nil {
 					l.deferred.add(blockIndex, objects, err)
 				} else if err != nil {
 					l.fail(err)
@@ -247,6 +247,11 @@ func (l *Loader) writeBatch(objects []queuedObject) (unwritten []queuedObject, _
 	err := l.writeUnlessStalled(func(ctx context.Context) error {
 		return Retry(func() error {
 			err := runTransaction(ctx)
+			if pending, isPending := errors.AsType[*txn.PendingError](err); isPending {
+				if moved, hasMoved := errors.AsType[*txn.OtherClusterError](pending.Cause); hasMoved {
+					return moved // the attempt cannot follow its repetition in this cluster
+				}
+			}
 			if l.hasOptionalGroups && errors.Is(err, txn.ErrUnavailable) {
 				setsAutomaticGroups = false
 			}

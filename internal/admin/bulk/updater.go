@@ -21,7 +21,8 @@ type Update struct {
 	IsDeleted bool
 }
 
-// RefusedError has the keys of the batches that a unique index has refused. All other updates are committed.
+// RefusedError has the keys of the batches that a unique index has refused, or with an object whose old and new
+// index entries are too large together. All other updates are committed.
 type RefusedError struct {
 	Keys      []string
 	violation error

@@ -222,7 +222,7 @@ func (a *Applier) writeQueued(ctx context.Context) (cursor string, err error) {
 
 // recreateObjectsLocked replaces the segments of taken by one with the updates of refusedKeys, and writes those. Some take unique
 // values that others release. No order need work, because values can be swapped. But once all of them are deleted, every
-// object that exists has its final state.
+// object that exists has its final state. Others change more index entries than one transaction may.
 func (a *Applier) recreateObjectsLocked(ctx context.Context, taken backlog, refusedKeys []string) error {
 	stored, err := a.readObjects(ctx, refusedKeys)
 	if err != nil {

@@ -324,3 +324,30 @@ func TestSegmentOmitsLargeUnchangedContentAndStopsAnEarlierRelease(t *testing.T)
 		t.Error("the object lacks its content or its counter")
 	}
 }
+
+func TestMergedWritesMayChangeMoreEntriesThanOneTransaction(t *testing.T) {
+	target, key := connect(t, session.Config{Addresses: startCluster(t, 3)}), "load/"+strings.Repeat("k", 995)
+	for _, name := range []string{"tags", "labels"} {
+		_, err := target.Engine.CreateIndex(t.Context(), &wire.IndexDefinition{Name: name, Prefix: "load/", Fields: []string{"numbers[]"}}, nil)
+		requireNoError(t, err)
+	}
+	applier := &changeset.Applier{Session: target}
+	_, err := applier.Recover(t.Context())
+	requireNoError(t, err)
+	for _, first := range []int{10_000, 20_000} { // each value has about 24 MiB of entries
+		numbers := make([]string, 6000)
+		for i := range numbers {
+			numbers[i] = fmt.Sprint(first + i)
+		}
+		value, set := fmt.Appendf(nil, `{"numbers": [%s]}`, strings.Join(numbers, ",")), changeset.NewSet()
+		set.Add(&wire.FeedChange{Key: key, IsWritten: true, Content: txn.EncodeContent(value, nil)})
+		requireNoError(t, applier.Apply(t.Context(), set, fmt.Sprint(first)))
+		requireNoError(t, target.Engine.Run(t.Context(), txn.Options{ReadOnly: true}, func(tx *txn.Tx) error {
+			object, err := tx.Get(key)
+			if err == nil && string(object.Value) != string(value) {
+				err = fmt.Errorf("the object has %.30q, expected %.30q", object.Value, value)
+			}
+			return err
+		}))
+	}
+}

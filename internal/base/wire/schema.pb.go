@@ -258,6 +258,7 @@ type SchemaResponse struct {
 	ChangeCount         uint64                 `protobuf:"varint,2,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`                           // of the requests to change a schema
 	EnforcedChangeCount uint64                 `protobuf:"varint,3,opt,name=enforced_change_count,json=enforcedChangeCount,proto3" json:"enforced_change_count,omitempty"` // every shard enforces the result of this many
 	IsOutdated          bool                   `protobuf:"varint,4,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`                              // the request had no effect, because of its expected_change_count
+	ClusterId           uint64                 `protobuf:"fixed64,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`                                // not sent: a client copies it from the IndexResponse
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -318,6 +319,13 @@ func (x *SchemaResponse) GetIsOutdated() bool {
 		return x.IsOutdated
 	}
 	return false
+}
+
+func (x *SchemaResponse) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
 }
 
 type SchemaStatus struct {
@@ -465,13 +473,15 @@ const file_qgraph_wire_v1_schema_proto_rawDesc = "" +
 	"\x03set\x18\x01 \x01(\v2\x16.qgraph.wire.v1.SchemaR\x03set\x12\x17\n" +
 	"\x04drop\x18\x02 \x01(\tH\x00R\x04drop\x88\x01\x01\x122\n" +
 	"\x15expected_change_count\x18\x03 \x01(\x04R\x13expectedChangeCountB\a\n" +
-	"\x05_drop\"\xc0\x01\n" +
+	"\x05_drop\"\xdf\x01\n" +
 	"\x0eSchemaResponse\x126\n" +
 	"\aschemas\x18\x01 \x03(\v2\x1c.qgraph.wire.v1.SchemaStatusR\aschemas\x12!\n" +
 	"\fchange_count\x18\x02 \x01(\x04R\vchangeCount\x122\n" +
 	"\x15enforced_change_count\x18\x03 \x01(\x04R\x13enforcedChangeCount\x12\x1f\n" +
 	"\vis_outdated\x18\x04 \x01(\bR\n" +
-	"isOutdated\"\xc9\x01\n" +
+	"isOutdated\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x05 \x01(\x06R\tclusterId\"\xc9\x01\n" +
 	"\fSchemaStatus\x12.\n" +
 	"\x06schema\x18\x01 \x01(\v2\x16.qgraph.wire.v1.SchemaR\x06schema\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.qgraph.wire.v1.SchemaStateR\x05state\x12\x1a\n" +

@@ -89,6 +89,7 @@ func (m *SchemaResponse) CloneVT() *SchemaResponse {
 	r.ChangeCount = m.ChangeCount
 	r.EnforcedChangeCount = m.EnforcedChangeCount
 	r.IsOutdated = m.IsOutdated
+	r.ClusterId = m.ClusterId
 	if rhs := m.Schemas; rhs != nil {
 		tmpContainer := make([]*SchemaStatus, len(rhs))
 		for k, v := range rhs {
@@ -338,6 +339,12 @@ func (m *SchemaResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClusterId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterId))
+		i--
+		dAtA[i] = 0x29
+	}
 	if m.IsOutdated {
 		i--
 		if m.IsOutdated {
@@ -573,6 +580,9 @@ func (m *SchemaResponse) SizeVT() (n int) {
 	}
 	if m.IsOutdated {
 		n += 2
+	}
+	if m.ClusterId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1170,6 +1180,16 @@ func (m *SchemaResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsOutdated = bool(v != 0)
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterId", wireType)
+			}
+			m.ClusterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

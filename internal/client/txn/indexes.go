@@ -138,12 +138,13 @@ func isFinalIndexError(err error, isRepeated bool) bool {
 	return isRefused && !isRepeated && !errors.Is(err, errOutageLimit)
 }
 
-// checkSameCluster fails if the client has moved between two responses, because the ID of an index is valid in one cluster.
-func checkSameCluster(first, second *wire.IndexResponse) error {
-	if first.ClusterId == 0 || second.ClusterId == 0 || first.ClusterId == second.ClusterId {
+// checkSameCluster fails if the client has moved between two responses, because their IDs and counts are valid in one cluster.
+func checkSameCluster(first, second interface{ GetClusterId() uint64 }) error {
+	expected, actual := first.GetClusterId(), second.GetClusterId()
+	if expected == 0 || actual == 0 || expected == actual {
 		return nil
 	}
-	return NewClusterChangedError(first.ClusterId, second.ClusterId)
+	return NewClusterChangedError(expected, actual)
 }
 
 // findIndexID returns 0 unless response lists an index with name that is not being dropped.

@@ -30,7 +30,7 @@ func (e *Engine) fetchOutcome(ctx context.Context, attempt Attempt) (*wire.Respo
 	for retryCount := 0; ; retryCount++ {
 		sessionServer, err := e.runtime.GetSessionServer(ctx)
 		if err == nil && sessionServer.ClusterID != attempt.clusterID {
-			return nil, NewClusterChangedError(attempt.clusterID, sessionServer.ClusterID)
+			return nil, &OtherClusterError{NewClusterChangedError(attempt.clusterID, sessionServer.ClusterID)}
 		}
 		sentAt := e.runtime.GetMonotonicTime()
 		var response *wire.Response
@@ -56,3 +56,8 @@ func (e *Engine) fetchOutcome(ctx context.Context, attempt Attempt) (*wire.Respo
 		}
 	}
 }
+
+// OtherClusterError means that an attempt cannot be resolved, because the client has left its cluster.
+type OtherClusterError struct{ error }
+
+func (e *OtherClusterError) Unwrap() error { return e.error }

@@ -13,6 +13,8 @@ func (e *Engine) sendSchemaRequest(ctx context.Context, request *wire.SchemaRequ
 	response, isRepeated, err := e.sendIndexRequest(ctx, &wire.IndexRequest{Schemas: request})
 	if err == nil && response.Schemas == nil {
 		err = fmt.Errorf("%w: the server has no schemas; upgrade it", ErrInvalid)
+	} else if err == nil {
+		response.Schemas.ClusterId = response.ClusterId
 	}
 	return response.GetSchemas(), isRepeated, err
 }
@@ -57,7 +59,9 @@ func (e *Engine) ChangeSchema(ctx context.Context, change *wire.SchemaRequest, e
 // of first, so that a change at that version overwrites nothing that its caller has not seen.
 func (e *Engine) AwaitSchemas(ctx context.Context, first *wire.SchemaResponse) (*wire.SchemaResponse, error) {
 	last, err := e.PollSchemas(ctx, first, func(listed *wire.SchemaResponse) bool { return listed.EnforcedChangeCount < first.ChangeCount })
-	if err != nil {
+	if errors.Is(err, ErrIndexOutcomeUnknown) {
+		return nil, err
+	} else if err != nil {
 		return nil, fmt.Errorf("the change of the schema is stored, and will be in force once every shard is available: %w", err)
 	}
 	last.ChangeCount = first.ChangeCount
@@ -71,6 +75,9 @@ func (e *Engine) PollSchemas(ctx context.Context, listed *wire.SchemaResponse, k
 			return nil, err
 		}
 		if next, err := e.FetchSchemas(ctx); err == nil {
+			if err := checkSameCluster(listed, next); err != nil {
+				return nil, fmt.Errorf("%w; %w: this cluster may lack the change, so list the schemas", err, ErrIndexOutcomeUnknown)
+			}
 			listed = next
 		} else if !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrOverloaded) {
 			return nil, err
