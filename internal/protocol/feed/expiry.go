@@ -18,9 +18,10 @@ const expiryInterval = 250 * time.Millisecond
 // full. The cached size limit then applies: an expired cursor is an explicit error, and a full disk would stop every replica on it.
 type expirer struct {
 	*environment
-	copier    *copier
-	dueAt     time.Duration
-	isReading bool
+	copier *copier
+	dueAt  time.Duration
+
+	isReading, isCheckingDisk bool
 }
 
 func (e *expirer) advance() {
@@ -52,16 +53,16 @@ func (e *expirer) advance() {
 
 // expireIfDiskIsNearlyFull applies only the size limit of the cached retention.
 func (e *expirer) expireIfDiskIsNearlyFull() {
-	if e.IsDiskNearlyFull == nil {
+	if e.IsDiskNearlyFull == nil || e.isCheckingDisk {
 		return
 	}
 	var isNearlyFull bool
-	e.isReading = true
+	e.isCheckingDisk = true
 	e.RunAsync(func() error {
 		isNearlyFull = e.IsDiskNearlyFull()
 		return nil
 	}, func() {
-		e.isReading = false
+		e.isCheckingDisk = false
 		if cached, now := e.Process.ChangeRetention, e.Process.GetClusterTime(); isNearlyFull && cached != nil {
 			e.expireThrough(e.findExpiryTime(&wire.ChangeRetention{MaxBytes: cached.MaxBytes, MaxAgeMs: now/1000 + 1}, now))
 		}
