@@ -4,6 +4,7 @@ import { QGraphError } from "./errors.js";
 export const limits = {
   keyBytes: 1024,
   counterNameBytes: 256,
+  countersPerKey: 256,
   objectBytes: 1 << 20,
   writtenObjects: 10_000,
   writtenBytes: 16 << 20,

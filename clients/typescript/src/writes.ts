@@ -2,6 +2,7 @@ import { create } from "@bufbuild/protobuf";
 import { BoundError, QGraphError } from "./errors.js";
 import { checkKey, checkName, checkText, hashGroup, isMovable, limits, quote } from "./keyspace.js";
 import { decodeObject, encodeContent, GraphObject, type Ref } from "./object.js";
+import { applyEdits, editContent } from "./ref_edits.js";
 import * as wire from "./wire.js";
 
 /** Limits the value that an add may leave in a counter. */
@@ -71,19 +72,12 @@ function listEdits(change: Change): RefEdit[] {
   return edits.reverse();
 }
 
-/** Does what a leader does with a reference edit. */
-function applyEdit(refs: Ref[], { ref, remove }: Omit<RefEdit, "previous">): Ref[] {
-  const isSame = (other: Ref) => other.label === ref.label && other.key === ref.key;
-  if (remove) return refs.filter((other) => !isSame(other));
-  return refs.some(isSame) ? refs : [...refs, ref];
-}
-
 /** Returns the object that results from change. `readBody` is called only if the old body matters. */
 export function applyChange(key: string, change: Change | undefined, readBody: () => GraphObject): GraphObject {
   if (change?.content) return decodeObject(key, change.content);
   if (change?.isDelete) return new GraphObject(key, false);
   const body = readBody();
-  return change?.lastEdit && body.exists ? new GraphObject(key, true, body.value, listEdits(change).reduce(applyEdit, body.refs)) : body;
+  return change?.lastEdit && body.exists ? new GraphObject(key, true, body.value, applyEdits(body.refs, listEdits(change))) : body;
 }
 
 function checkRef(ref: Ref): void {
@@ -98,7 +92,10 @@ function checkNotDeleted(key: string, change: Change): void {
 export function withContent(key: string, change: Change, value: Uint8Array | string, refs: readonly Ref[]): Change {
   if (typeof value !== "string" && !(value instanceof Uint8Array)) throw new QGraphError("invalid", `value of ${quote(key)} is neither a string nor a Uint8Array`);
   refs.forEach(checkRef);
-  const content = encodeContent(value, refs);
+  return withEncodedContent(key, change, encodeContent(value, refs));
+}
+
+function withEncodedContent(key: string, change: Change, content: Uint8Array): Change {
   if (content.length > limits.objectBytes) {
     throw new QGraphError("too_large", `object ${quote(key)} has ${content.length} bytes; the limit is ${limits.objectBytes} (1 MiB)`);
   }
@@ -110,8 +107,7 @@ export function withRefEdit(key: string, change: Change, { label, key: target }:
   checkRef(ref);
   checkNotDeleted(key, change);
   if (!change.content) return { ...change, isInherited: false, lastEdit: { ref, remove, previous: change.lastEdit } };
-  const object = decodeObject(key, change.content);
-  return withContent(key, change, object.value, applyEdit(object.refs, { ref, remove }));
+  return withEncodedContent(key, change, editContent(key, change.content, { ref, remove }));
 }
 
 function convertInteger(name: string, value: number | bigint): bigint {
@@ -134,6 +130,8 @@ export function withAdd(key: string, change: Change, counter: string, amount: nu
     if (earlier.min + delta > min) min = earlier.min + delta;
     if (earlier.max + delta < max) max = earlier.max + delta;
     delta += earlier.delta;
+  } else if (change.adds?.size === limits.countersPerKey) {
+    throw new QGraphError("too_large", `object ${quote(key)} has more than ${limits.countersPerKey} counters`);
   }
   if (min > max || delta !== BigInt.asIntN(64, delta)) {
     throw new BoundError(key, counter, `adding ${amount} to counter ${quote(counter)} of ${quote(key)} overflows, or no value satisfies the bounds`);

@@ -8,7 +8,7 @@ import (
 
 // CheckObject returns the error that Put, or Add to one of counters, would return for its arguments.
 func CheckObject(key string, value []byte, refs []Ref, counters []string) error {
-	err := cmp.Or(CheckKey(key, false), checkContentSize(key, value, refs), checkCounterCount(key, len(counters)))
+	err := cmp.Or(CheckKey(key, false), checkObjectSize(key, getContentSize(value, refs)), checkCounterCount(key, len(counters)))
 	for _, ref := range refs {
 		err = cmp.Or(err, checkRef(ref, false))
 	}

@@ -25,6 +25,7 @@ type change struct {
 	edits          []*wire.RefEdit
 	adds           []*wire.Add
 	groupChange    *wire.GroupChange
+	refIndex       *refIndex // of content, or of another version of it, or nil
 	operationBytes int32 // the size of edits and adds
 	kind           changeKind
 	clearsCounters bool
@@ -106,8 +107,8 @@ func checkRef(ref Ref, allowSystemKeys bool) error {
 	return checkText("reference label", ref.Label, keyspace.MaxKeyBytes)
 }
 
-func checkContentSize(key string, value []byte, refs []Ref) error {
-	if size := getContentSize(value, refs); size > keyspace.MaxObjectBytes {
+func checkObjectSize(key string, size int) error {
+	if size > keyspace.MaxObjectBytes {
 		return fmt.Errorf("%w: object %q has %d bytes; the limit is %d (1 MiB)", ErrTooLarge, key, size, keyspace.MaxObjectBytes)
 	}
 	return nil
@@ -135,7 +136,7 @@ func (t *Tx) encodeChecked(key string, value []byte, refs []Ref) ([]byte, error)
 			return nil, err
 		}
 	}
-	return content, checkContentSize(key, value, refs)
+	return content, checkObjectSize(key, size)
 }
 
 func (c change) withEncodedContent(content []byte) change {
@@ -179,11 +180,7 @@ func (t *Tx) editRefs(key string, ref Ref, remove bool) error {
 		case changeDelete:
 			return c, newDeletedError(key)
 		case changePut:
-			object, err := decodeEdited(key, c.content, edit)
-			if err != nil {
-				return c, err
-			}
-			return c.withEncodedContent(encodeContent(object.Value, object.Refs)), checkContentSize(key, object.Value, object.Refs)
+			return c.withEditedContent(key, edit)
 		default:
 			c.kind, c.edits, c.isInherited = changeEdit, append(c.edits, edit), false
 			c.operationBytes += int32(edit.SizeVT())
