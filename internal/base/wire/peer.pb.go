@@ -1052,20 +1052,21 @@ func (x *RelayedBatch) GetBatch() *PeerBatch {
 
 // Accept is phase 2a. It is also the record that the write-ahead log stores.
 type Accept struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Shard           uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Round           uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
-	Incarnation     uint64                 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	PreviousIndex   uint64                 `protobuf:"varint,4,opt,name=previous_index,json=previousIndex,proto3" json:"previous_index,omitempty"`
-	PreviousBallot  *Ballot                `protobuf:"bytes,5,opt,name=previous_ballot,json=previousBallot,proto3" json:"previous_ballot,omitempty"` // unset: this message's ballot
-	EntryBallot     *Ballot                `protobuf:"bytes,6,opt,name=entry_ballot,json=entryBallot,proto3" json:"entry_ballot,omitempty"`          // unset: this message's ballot
-	Entries         [][]byte               `protobuf:"bytes,7,rep,name=entries,proto3" json:"entries,omitempty"`                                     // see package paxos for the first byte
-	ChosenIndex     uint64                 `protobuf:"varint,8,opt,name=chosen_index,json=chosenIndex,proto3" json:"chosen_index,omitempty"`
-	ReplicatedIndex uint64                 `protobuf:"varint,9,opt,name=replicated_index,json=replicatedIndex,proto3" json:"replicated_index,omitempty"` // every replica has the log up to here
-	ReplyRequested  bool                   `protobuf:"varint,10,opt,name=reply_requested,json=replyRequested,proto3" json:"reply_requested,omitempty"`   // reply even though entries is empty
-	IsDeferred      bool                   `protobuf:"varint,11,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`               // nobody waits for the reply, so it and its sync may wait for other work
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Shard              uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Round              uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	Incarnation        uint64                 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	PreviousIndex      uint64                 `protobuf:"varint,4,opt,name=previous_index,json=previousIndex,proto3" json:"previous_index,omitempty"`
+	PreviousBallot     *Ballot                `protobuf:"bytes,5,opt,name=previous_ballot,json=previousBallot,proto3" json:"previous_ballot,omitempty"` // unset: this message's ballot
+	EntryBallot        *Ballot                `protobuf:"bytes,6,opt,name=entry_ballot,json=entryBallot,proto3" json:"entry_ballot,omitempty"`          // unset: this message's ballot
+	Entries            [][]byte               `protobuf:"bytes,7,rep,name=entries,proto3" json:"entries,omitempty"`                                     // see package paxos for the first byte
+	ChosenIndex        uint64                 `protobuf:"varint,8,opt,name=chosen_index,json=chosenIndex,proto3" json:"chosen_index,omitempty"`
+	ReplicatedIndex    uint64                 `protobuf:"varint,9,opt,name=replicated_index,json=replicatedIndex,proto3" json:"replicated_index,omitempty"`           // every replica has the log up to here
+	ReplyRequested     bool                   `protobuf:"varint,10,opt,name=reply_requested,json=replyRequested,proto3" json:"reply_requested,omitempty"`             // reply even though entries is empty
+	IsDeferred         bool                   `protobuf:"varint,11,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`                         // nobody waits for the reply, so it and its sync may wait for other work
+	ConfigurationIndex uint64                 `protobuf:"varint,12,opt,name=configuration_index,json=configurationIndex,proto3" json:"configuration_index,omitempty"` // with reply_requested, from cluster version 4: of the last chosen configuration
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Accept) Reset() {
@@ -1173,6 +1174,13 @@ func (x *Accept) GetIsDeferred() bool {
 		return x.IsDeferred
 	}
 	return false
+}
+
+func (x *Accept) GetConfigurationIndex() uint64 {
+	if x != nil {
+		return x.ConfigurationIndex
+	}
+	return 0
 }
 
 // Accepted is phase 2b, or the refusal of an Accept.
@@ -2844,7 +2852,7 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\fRelayedBatch\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\rR\x06target\x12/\n" +
-	"\x05batch\x18\x03 \x01(\v2\x19.qgraph.wire.v1.PeerBatchR\x05batch\"\xab\x03\n" +
+	"\x05batch\x18\x03 \x01(\v2\x19.qgraph.wire.v1.PeerBatchR\x05batch\"\xdc\x03\n" +
 	"\x06Accept\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12 \n" +
@@ -2858,7 +2866,8 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\x0freply_requested\x18\n" +
 	" \x01(\bR\x0ereplyRequested\x12\x1f\n" +
 	"\vis_deferred\x18\v \x01(\bR\n" +
-	"isDeferred\"\xb5\x01\n" +
+	"isDeferred\x12/\n" +
+	"\x13configuration_index\x18\f \x01(\x04R\x12configurationIndex\"\xb5\x01\n" +
 	"\bAccepted\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12 \n" +

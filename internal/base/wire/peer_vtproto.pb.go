@@ -394,6 +394,7 @@ func (m *Accept) CloneVT() *Accept {
 	r.ReplicatedIndex = m.ReplicatedIndex
 	r.ReplyRequested = m.ReplyRequested
 	r.IsDeferred = m.IsDeferred
+	r.ConfigurationIndex = m.ConfigurationIndex
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -1956,6 +1957,11 @@ func (m *Accept) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ConfigurationIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigurationIndex))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.IsDeferred {
 		i--
@@ -4083,6 +4089,9 @@ func (m *Accept) SizeVT() (n int) {
 	}
 	if m.IsDeferred {
 		n += 2
+	}
+	if m.ConfigurationIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigurationIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7728,6 +7737,25 @@ func (m *Accept) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsDeferred = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfigurationIndex", wireType)
+			}
+			m.ConfigurationIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfigurationIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

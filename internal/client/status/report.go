@@ -165,14 +165,14 @@ func Aggregate(layout *wire.Layout, answers map[uint32]Answer) *Report {
 	return report
 }
 
-// lacksReplica reports whether a shard that the layout moves away from a server still has an earlier process of that
-// server as a voter. The server's own status does not show that.
+// lacksReplica reports whether a shard has another process of a server as a voter. The server's own status does not show
+// that if the layout moves the shard away from it, or if a clone has replaced it.
 func (r *Report) lacksReplica(status *wire.NodeStatus) bool {
 	isEarlierProcess := func(voter *wire.Voter) bool {
 		return voter.Server == status.Server && voter.Incarnation != status.Incarnation
 	}
 	return slices.ContainsFunc(r.shards, func(shard shardview.Shard) bool {
-		return !slices.Contains(shard.Desired, status.Server) && slices.ContainsFunc(shard.ListVoters(), isEarlierProcess)
+		return slices.ContainsFunc(shard.ListVoters(), isEarlierProcess)
 	})
 }
 

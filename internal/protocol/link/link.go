@@ -42,11 +42,12 @@ type link struct {
 	sentSequence     uint64
 	receivedSequence uint64
 	// incarnations has the current process of the server and the last few others, newest first.
-	incarnations  [5]incarnationRecord
-	receivedRound uint64
-	receivedEpoch uint64 // of the last batch from incarnation
-	echoedRound   uint64
-	contact       contactPeriod
+	incarnations   [5]incarnationRecord
+	receivedRound  uint64
+	receivedEpoch  uint64 // of the last batch from incarnation
+	echoedRound    uint64
+	minEchoedRound uint64 // an echo of this round has arrived after the link's last failure
+	contact        contactPeriod
 
 	syncedTimeLimit uint64
 	sessionCount    uint32
@@ -77,6 +78,7 @@ type Table struct {
 	monitor    accrual.Monitor
 	lastTick   time.Duration
 	connected  connectedPeriod
+	holders    replicaHolders
 
 	nearestRoundTrip      time.Duration
 	resamplesUntil        time.Duration
@@ -225,7 +227,8 @@ func (t *Table) Flush(send func(server uint32, batch *wire.PeerBatch)) {
 		batch.SessionCount = uint32(t.SessionCount)
 		batch.ConnectedSinceMs = t.connected.getStartMs(t.process.GetClusterTime())
 		// Frequent batches to a server that this one cannot hear would hide the cut from both.
-		if l.unansweredCount++; l.unansweredCount > maxUnansweredCount && t.process.Now-l.heardAt > timeouts.Stall {
+		l.unansweredCount++
+		if t.process.Now-l.heardAt > timeouts.Stall && (l.unansweredCount > maxUnansweredCount || t.isMonitoredOneWay(l.server)) {
 			l.expectReply(t.process.Now)
 		}
 		if batch.Ping {
@@ -319,6 +322,9 @@ func (t *Table) reportChange(l *link, isReset bool) {
 		l.probation.RecordFailure(t.process.Now - l.changedAt)
 	}
 	l.changedAt, l.wasHealthy = t.process.Now, isHealthy
+	if !l.isAlive() {
+		l.minEchoedRound = l.echoedRound + 1
+	}
 	if isReset {
 		t.process.Counters.LinkResets++
 	}

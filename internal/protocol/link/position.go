@@ -9,7 +9,7 @@ import (
 
 // updatePosition summarizes the links to the replication peers.
 func (t *Table) updatePosition() {
-	peerCount, confirmedCount, layout := 0, 0, t.process.Layout
+	peerCount, reachedCount, layout := 0, 0, t.process.Layout
 	ownZone := layout.FindServer(t.process.Server).GetZone()
 	t.nearestRoundTrip, t.peerScores, t.peerStolenDelays = 0, t.peerScores[:0], t.peerStolenDelays[:0]
 	for _, l := range t.active {
@@ -27,13 +27,10 @@ func (t *Table) updatePosition() {
 			t.nearestRoundTrip = roundTrip
 		}
 		t.peerScores, t.peerStolenDelays = append(t.peerScores, l.healthScore), append(t.peerStolenDelays, l.stolenDelay)
-		if t.isPathConfirmed(l) {
-			confirmedCount++
+		// Any batch, such as a path trial, makes a link seem alive for one timeout, even if no path works both ways.
+		if l.echoedRound >= l.minEchoedRound && (!t.isIsolated || t.isPathConfirmed(l)) {
+			reachedCount++
 		}
-	}
-	reachedCount := len(t.peerScores)
-	if t.isIsolated { // a path trial makes a link seem alive for one timeout, even if no path works both ways
-		reachedCount = confirmedCount
 	}
 	t.isIsolated = reachedCount < min(peerCount, int(t.process.Layout.FaultTolerance))
 }

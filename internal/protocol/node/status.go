@@ -197,6 +197,7 @@ func (n *Node) getReplicaStatus(data *replicaData) *wire.ReplicaStatus {
 	}
 	status := data.replica.GetStatus()
 	if status != nil {
+		status.IsVoter = status.IsVoter && !data.replica.HasMissedConfiguration()
 		status.AccessCount, status.LacksChanges = data.shard.GetAccessCount(), n.changes.GetShard(status.Shard).LacksChanges()
 	}
 	for _, t := range n.outgoing {

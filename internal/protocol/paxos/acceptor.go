@@ -47,6 +47,9 @@ func (r *Replica) FollowLeader(server uint32, ballot Ballot) bool {
 // handleAccept is the acceptor's side of phase 2.
 func (r *Replica) handleAccept(from uint32, accept *wire.Accept, encoded []byte) {
 	ballot := Ballot{accept.Round, accept.Incarnation}
+	if accept.ConfigurationIndex > r.appliedIndex {
+		r.recordConfigurationIndex(accept.ConfigurationIndex)
+	}
 	if !r.FollowLeader(from, ballot) || r.isInstalling || len(accept.Entries) > 0 && !r.hasRoomForEntries() {
 		return // the leader sends again after its timeout
 	}

@@ -29,12 +29,13 @@ type rejoinTable struct {
 }
 
 type shardRejoin struct {
-	chosenPosition  position // the highest that any process on this disk has learned
-	isConfirmed     bool     // a process on this disk has learned one that ended its rejoining
-	hasLostLog      bool     // see recordLostLog
-	logIncarnations []uint64 // see recordLogIncarnation; replaced, never changed
-	hasPosition     bool     // this process has learned one
-	hasStartedEmpty bool     // this process has started without a log of the shard
+	chosenPosition     position // the highest that any process on this disk has learned
+	isConfirmed        bool     // a process on this disk has learned one that ended its rejoining
+	hasLostLog         bool     // see recordLostLog
+	logIncarnations    []uint64 // see recordLogIncarnation; replaced, never changed
+	hasPosition        bool     // this process has learned one
+	hasStartedEmpty    bool     // this process has started without a log of the shard
+	configurationIndex uint64   // the highest of a chosen configuration that a leader has reported
 
 	requestedLeader uint32
 	requestedAt     time.Duration
@@ -215,6 +216,17 @@ func (h *Host) CapturePositions() []*wire.ChosenPosition {
 		}
 	}
 	return positions
+}
+
+func (r *Replica) recordConfigurationIndex(index uint64) {
+	rejoin := &r.host.rejoins[r.shard]
+	rejoin.configurationIndex = max(rejoin.configurationIndex, index)
+}
+
+// HasMissedConfiguration reports whether a configuration is chosen that the replica has not applied. IsVoter may then be
+// out of date: a clone of this server may have replaced this process.
+func (r *Replica) HasMissedConfiguration() bool {
+	return r.appliedIndex < r.host.rejoins[r.shard].configurationIndex
 }
 
 func (r *Replica) getLogIncarnations() []uint64 { return r.host.rejoins[r.shard].logIncarnations }

@@ -105,6 +105,9 @@ func (r *Replica) encodeAccept(after, through uint64, maxBytes int, isReplyReque
 	accept := &r.executor.built
 	r.log.fillAccept(accept, r.shard, r.promise, after, through, maxBytes)
 	accept.ChosenIndex, accept.ReplicatedIndex, accept.ReplyRequested = r.appliedIndex, r.log.baseIndex, isReplyRequested
+	if isReplyRequested && r.executor.Process.Layout.HasVersion(wire.Version4) {
+		accept.ConfigurationIndex = r.log.configurations[0].index
+	}
 	through = after + uint64(len(accept.Entries))
 	data := reserveBytes(accept.SizeVT())
 	wire.MustEncode(accept.MarshalToSizedBufferVT(data))

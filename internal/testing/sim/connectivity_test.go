@@ -1,14 +1,12 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // cutLinksOf cuts, until faults stop, each direction to or from a faulty server for which isKept is false.
@@ -129,16 +127,15 @@ func TestServerWithOnlyOneWayLinksAdvisesItsClientsToMove(t *testing.T) {
 func TestServerThatCannotSendReportsItsIsolationInTime(t *testing.T) {
 	t.Parallel()
 	const serverCount = 4
-	knownbug.ExpectFailure(t, checkAfterControl(t, func(getsInvalidations bool) error {
+	for _, getsInvalidations := range []bool{false, true} {
 		var maxDelay time.Duration
 		for phase := range time.Duration(serverCount) { // the leader's gossip pings another server each second
 			maxDelay = max(maxDelay, measureIsolationDelay(t, serverCount, (2+phase)*time.Second, getsInvalidations))
 		}
 		if t.Logf("getsInvalidations=%t: %v", getsInvalidations, maxDelay); maxDelay > pathSettlingTime {
-			return fmt.Errorf("the server reported its isolation after %v, expected at most %v", maxDelay, pathSettlingTime)
+			t.Errorf("the server reported its isolation after %v, expected at most %v", maxDelay, pathSettlingTime)
 		}
-		return nil
-	}))
+	}
 }
 
 // measureIsolationDelay drops the outgoing messages of a server without replicas, and returns the time until that server
