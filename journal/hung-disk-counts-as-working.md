@@ -25,3 +25,12 @@ seconds is excluded from `can-stop`, but not replaced. The report is a gauge of 
 **Tests.** `TestFollowerWhoseDiskHangsDoesNotCountTowardsAQuorum` and `TestServerIsReplacedOnlyWhileItsDiskMakesNoProgress`.
 
 **Cost.** One comparison per tick. The commit path is unchanged.
+With this and the other changes of health ([certificates](expired-certificate-stops-the-controller.md), [status](status-misjudged-outages.md), [isolation](late-report-of-isolation.md),
+[clones](surviving-clone-was-ready-too-early.md)), `bench regional --fleet tiny` on four cores of a loaded machine, in three alternating runs, shows no cost beyond its noise:
+
+| | before | now |
+|---|--:|--:|
+| p99 in ms at 2,000 a second | 60, 23, 21 | 29, 22, 17 |
+| Reassignments a second in a closed loop | 4,490, 4,430, 4,390 | 5,220, 5,480, 5,690 |
+
+Nothing in these changes explains the higher rate, which was not traced.

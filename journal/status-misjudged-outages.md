@@ -19,4 +19,4 @@ because replica sets need not overlap. It is a split only if two parts have a sh
 
 **Tests.** The four tests named `TestStatus...` in the simulator's `status_summary_test.go`. The one for recoveries checks a report every 0.5 ms.
 
-**Cost.** One more gauge in a status. The search for parts runs only if a server suspects another that answers.
+**Cost.** One more gauge in a status. With 120 servers and 1,024 shards, the search for parts takes 0.4 ms, and 1.4 ms in a split; with 1,000 servers, up to 30 ms.
