@@ -67,10 +67,15 @@ export class ConsistentSet {
     this.#sortedBodies = undefined;
   }
 
-  /** Replaces the ranges, and adds the changed items. */
+  /** Replaces the ranges, drops the removed objects, and adds the changed items. */
   applyRefresh(result: wire.RefreshResult, changes: wire.Item[]): void {
     this.marker = result.marker;
     this.ranges = listRanges(result.parts);
+    const removedKeys = new Set(result.removedKeys);
+    if (removedKeys.size > 0) {
+      for (const [id, { key }] of this.items) if (removedKeys.has(key)) this.items.delete(id);
+      this.#sortedBodies = undefined;
+    }
     for (const item of changes) this.addItem(item, isInRanges(item, this.ranges));
   }
 

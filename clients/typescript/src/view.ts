@@ -48,7 +48,7 @@ export class ViewRun {
   #isConsistent = true;
   /** Validations run one at a time, and all fail after the first failure. */
   #lastValidation = Promise.resolve();
-  readonly #options = create(wire.RefreshOptionsSchema);
+  readonly #options = create(wire.RefreshOptionsSchema, { acceptsRemovedKeys: true });
   #followedKeyCount = 0;
   #wasDenied = false;
   readonly #startedAtMs = performance.now();
@@ -169,6 +169,8 @@ export class ViewRun {
     if (result) this.set.applyRefresh(result, changes);
     this.#isConsistent = isMerged || !this.needsValidation; // a read that was not awaited may have ended meanwhile
     if (result && (applyResults(queries, result.queries) || this.#wasDenied)) throw conflictSignal;
+    const removedKeys = new Set(result?.removedKeys);
+    if (removedKeys.size > 0 && [...reads.items.values()].some(({ key }) => removedKeys.has(key))) throw conflictSignal;
     if (changes.some((item) => reads.hasItem(item) || isInRanges(item, reads.ranges))) throw conflictSignal;
   }
 

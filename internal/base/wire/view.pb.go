@@ -80,16 +80,17 @@ func (ViewStep) EnumDescriptor() ([]byte, []int) {
 // RefreshOptions asks the front end to bring a stale read set up to date instead of refusing it (V1). The
 // validation may still fail with CODE_STALE.
 type RefreshOptions struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	RunUs          uint32                 `protobuf:"varint,2,opt,name=run_us,json=runUs,proto3" json:"run_us,omitempty"`                      // the time since the oldest copy was read or refreshed
-	FailureCount   uint32                 `protobuf:"varint,3,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"` // the reruns that have left their read set and ended with a stale one
-	FollowedKeys   []*FollowedKeys        `protobuf:"bytes,4,rep,name=followed_keys,json=followedKeys,proto3" json:"followed_keys,omitempty"`
-	FollowedLabels []string               `protobuf:"bytes,5,rep,name=followed_labels,json=followedLabels,proto3" json:"followed_labels,omitempty"` // of the references to follow from any other changed object
-	LimitedScans   []*LimitedScan         `protobuf:"bytes,6,rep,name=limited_scans,json=limitedScans,proto3" json:"limited_scans,omitempty"`
-	Queries        []*Query               `protobuf:"bytes,20,rep,name=queries,proto3" json:"queries,omitempty"`            // they run again, in place of the ranges with is_query
-	Continuation   uint64                 `protobuf:"fixed64,7,opt,name=continuation,proto3" json:"continuation,omitempty"` // instead of all else: asks for the next page of a RefreshResult
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	RunUs              uint32                 `protobuf:"varint,2,opt,name=run_us,json=runUs,proto3" json:"run_us,omitempty"`                      // the time since the oldest copy was read or refreshed
+	FailureCount       uint32                 `protobuf:"varint,3,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"` // the reruns that have left their read set and ended with a stale one
+	FollowedKeys       []*FollowedKeys        `protobuf:"bytes,4,rep,name=followed_keys,json=followedKeys,proto3" json:"followed_keys,omitempty"`
+	FollowedLabels     []string               `protobuf:"bytes,5,rep,name=followed_labels,json=followedLabels,proto3" json:"followed_labels,omitempty"` // of the references to follow from any other changed object
+	LimitedScans       []*LimitedScan         `protobuf:"bytes,6,rep,name=limited_scans,json=limitedScans,proto3" json:"limited_scans,omitempty"`
+	Queries            []*Query               `protobuf:"bytes,20,rep,name=queries,proto3" json:"queries,omitempty"`                                                    // they run again, in place of the ranges with is_query
+	AcceptsRemovedKeys bool                   `protobuf:"varint,21,opt,name=accepts_removed_keys,json=acceptsRemovedKeys,proto3" json:"accepts_removed_keys,omitempty"` // without it, a refresh fails if the set has an object that has left the client's ranges
+	Continuation       uint64                 `protobuf:"fixed64,7,opt,name=continuation,proto3" json:"continuation,omitempty"`                                         // instead of all else: asks for the next page of a RefreshResult
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RefreshOptions) Reset() {
@@ -162,6 +163,13 @@ func (x *RefreshOptions) GetQueries() []*Query {
 		return x.Queries
 	}
 	return nil
+}
+
+func (x *RefreshOptions) GetAcceptsRemovedKeys() bool {
+	if x != nil {
+		return x.AcceptsRemovedKeys
+	}
+	return false
 }
 
 func (x *RefreshOptions) GetContinuation() uint64 {
@@ -308,10 +316,12 @@ type RefreshResult struct {
 	Parts        []*Part                `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`                 // the ranges that replace those of the request
 	Continuation uint64                 `protobuf:"fixed64,2,opt,name=continuation,proto3" json:"continuation,omitempty"` // unless 0, the same server has more changes, and the last page has the other fields
 	// Unless 0, writers of the set wait until the client sends a Release of lock to lock_shards, or a lease ends.
-	Lock          uint64         `protobuf:"fixed64,3,opt,name=lock,proto3" json:"lock,omitempty"`
-	LockShards    []uint32       `protobuf:"varint,4,rep,packed,name=lock_shards,json=lockShards,proto3" json:"lock_shards,omitempty"`
-	Marker        *Marker        `protobuf:"bytes,5,opt,name=marker,proto3" json:"marker,omitempty"`
-	Queries       []*QueryResult `protobuf:"bytes,20,rep,name=queries,proto3" json:"queries,omitempty"` // parallel to RefreshOptions.queries; parts lacks their ranges
+	Lock       uint64         `protobuf:"fixed64,3,opt,name=lock,proto3" json:"lock,omitempty"`
+	LockShards []uint32       `protobuf:"varint,4,rep,packed,name=lock_shards,json=lockShards,proto3" json:"lock_shards,omitempty"`
+	Marker     *Marker        `protobuf:"bytes,5,opt,name=marker,proto3" json:"marker,omitempty"`
+	Queries    []*QueryResult `protobuf:"bytes,20,rep,name=queries,proto3" json:"queries,omitempty"` // parallel to RefreshOptions.queries; parts lacks their ranges
+	// These objects of the request have left the client's ranges (A1). Their items leave the set before the changes join it.
+	RemovedKeys   []string `protobuf:"bytes,21,rep,name=removed_keys,json=removedKeys,proto3" json:"removed_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -384,6 +394,13 @@ func (x *RefreshResult) GetMarker() *Marker {
 func (x *RefreshResult) GetQueries() []*QueryResult {
 	if x != nil {
 		return x.Queries
+	}
+	return nil
+}
+
+func (x *RefreshResult) GetRemovedKeys() []string {
+	if x != nil {
+		return x.RemovedKeys
 	}
 	return nil
 }
@@ -651,14 +668,15 @@ var File_qgraph_wire_v1_view_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_view_proto_rawDesc = "" +
 	"\n" +
-	"\x19qgraph/wire/v1/view.proto\x12\x0eqgraph.wire.v1\x1a\x1aqgraph/wire/v1/query.proto\x1a qgraph/wire/v1/transaction.proto\"\xcf\x02\n" +
+	"\x19qgraph/wire/v1/view.proto\x12\x0eqgraph.wire.v1\x1a\x1aqgraph/wire/v1/query.proto\x1a qgraph/wire/v1/transaction.proto\"\x81\x03\n" +
 	"\x0eRefreshOptions\x12\x15\n" +
 	"\x06run_us\x18\x02 \x01(\rR\x05runUs\x12#\n" +
 	"\rfailure_count\x18\x03 \x01(\rR\ffailureCount\x12A\n" +
 	"\rfollowed_keys\x18\x04 \x03(\v2\x1c.qgraph.wire.v1.FollowedKeysR\ffollowedKeys\x12'\n" +
 	"\x0ffollowed_labels\x18\x05 \x03(\tR\x0efollowedLabels\x12@\n" +
 	"\rlimited_scans\x18\x06 \x03(\v2\x1b.qgraph.wire.v1.LimitedScanR\flimitedScans\x12/\n" +
-	"\aqueries\x18\x14 \x03(\v2\x15.qgraph.wire.v1.QueryR\aqueries\x12\"\n" +
+	"\aqueries\x18\x14 \x03(\v2\x15.qgraph.wire.v1.QueryR\aqueries\x120\n" +
+	"\x14accepts_removed_keys\x18\x15 \x01(\bR\x12acceptsRemovedKeys\x12\"\n" +
 	"\fcontinuation\x18\a \x01(\x06R\fcontinuation\"P\n" +
 	"\fFollowedKeys\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x16\n" +
@@ -669,7 +687,7 @@ const file_qgraph_wire_v1_view_proto_rawDesc = "" +
 	"\x05start\x18\x02 \x01(\tR\x05start\x12\x1f\n" +
 	"\vscanned_end\x18\x03 \x01(\tR\n" +
 	"scannedEnd\x12\x10\n" +
-	"\x03end\x18\x04 \x01(\tR\x03end\"\xfb\x01\n" +
+	"\x03end\x18\x04 \x01(\tR\x03end\"\x9e\x02\n" +
 	"\rRefreshResult\x12*\n" +
 	"\x05parts\x18\x01 \x03(\v2\x14.qgraph.wire.v1.PartR\x05parts\x12\"\n" +
 	"\fcontinuation\x18\x02 \x01(\x06R\fcontinuation\x12\x12\n" +
@@ -677,7 +695,8 @@ const file_qgraph_wire_v1_view_proto_rawDesc = "" +
 	"\vlock_shards\x18\x04 \x03(\rR\n" +
 	"lockShards\x12.\n" +
 	"\x06marker\x18\x05 \x01(\v2\x16.qgraph.wire.v1.MarkerR\x06marker\x125\n" +
-	"\aqueries\x18\x14 \x03(\v2\x1b.qgraph.wire.v1.QueryResultR\aqueries\"\xed\x02\n" +
+	"\aqueries\x18\x14 \x03(\v2\x1b.qgraph.wire.v1.QueryResultR\aqueries\x12!\n" +
+	"\fremoved_keys\x18\x15 \x03(\tR\vremovedKeys\"\xed\x02\n" +
 	"\tShardView\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x04R\bpriority\x12,\n" +

@@ -28,6 +28,7 @@ func (m *RefreshOptions) CloneVT() *RefreshOptions {
 	r := new(RefreshOptions)
 	r.RunUs = m.RunUs
 	r.FailureCount = m.FailureCount
+	r.AcceptsRemovedKeys = m.AcceptsRemovedKeys
 	r.Continuation = m.Continuation
 	if rhs := m.FollowedKeys; rhs != nil {
 		tmpContainer := make([]*FollowedKeys, len(rhs))
@@ -139,6 +140,11 @@ func (m *RefreshResult) CloneVT() *RefreshResult {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Queries = tmpContainer
+	}
+	if rhs := m.RemovedKeys; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RemovedKeys = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -258,6 +264,18 @@ func (m *RefreshOptions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AcceptsRemovedKeys {
+		i--
+		if m.AcceptsRemovedKeys {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if len(m.Queries) > 0 {
 		for iNdEx := len(m.Queries) - 1; iNdEx >= 0; iNdEx-- {
@@ -469,6 +487,17 @@ func (m *RefreshResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RemovedKeys) > 0 {
+		for iNdEx := len(m.RemovedKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RemovedKeys[iNdEx])
+			copy(dAtA[i:], m.RemovedKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RemovedKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xaa
+		}
 	}
 	if len(m.Queries) > 0 {
 		for iNdEx := len(m.Queries) - 1; iNdEx >= 0; iNdEx-- {
@@ -812,6 +841,9 @@ func (m *RefreshOptions) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.AcceptsRemovedKeys {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -898,6 +930,12 @@ func (m *RefreshResult) SizeVT() (n int) {
 	if len(m.Queries) > 0 {
 		for _, e := range m.Queries {
 			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.RemovedKeys) > 0 {
+		for _, s := range m.RemovedKeys {
+			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -1212,6 +1250,26 @@ func (m *RefreshOptions) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsRemovedKeys", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsRemovedKeys = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1782,6 +1840,42 @@ func (m *RefreshResult) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Queries[len(m.Queries)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedKeys", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.RemovedKeys = append(m.RemovedKeys, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

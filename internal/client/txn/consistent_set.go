@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -74,9 +75,15 @@ func (s *consistentSet) collectNewReads(entries []entry) (added consistentSet) {
 	return added
 }
 
-// applyRefresh replaces the ranges, and adds the changed items.
+// applyRefresh replaces the ranges, drops the removed objects, and adds the changed items.
 func (s *consistentSet) applyRefresh(result *wire.RefreshResult, changes []*wire.Item) {
 	s.ranges, s.rangeEntries, s.marker = appendPartRanges(nil, result.Parts), nil, result.Marker
+	if removedKeys := slices.Sorted(slices.Values(result.RemovedKeys)); len(removedKeys) > 0 {
+		maps.DeleteFunc(s.items, func(name itemName, _ setItem) bool {
+			_, isRemoved := slices.BinarySearch(removedKeys, name.key)
+			return isRemoved
+		})
+	}
 	covered := collectRanges(s.ranges)
 	for _, item := range changes {
 		s.addItem(item, item.Counter == "" && covered.Contains(item.Key))

@@ -115,7 +115,7 @@ func (t *Tx) refreshSet(isFinal bool) error {
 		t.view.lease = &wire.Release{Transaction: result.Lock, Shards: result.LockShards}
 	}
 	t.view.set, t.newRanges, t.needsValidation = set, nil, false
-	if result != nil && (t.queries.applyResults(result.Queries) || t.wasDenied()) || t.hasReadAnyOf(changes) {
+	if result != nil && (t.queries.applyResults(result.Queries) || t.wasDenied() || slices.ContainsFunc(result.RemovedKeys, t.hasEntry)) || t.hasReadAnyOf(changes) {
 		return errConflict
 	}
 	return nil
@@ -144,6 +144,11 @@ func (t *Tx) fetchChanges(request *wire.ValidateRequest) (result *wire.RefreshRe
 	}
 }
 
+func (t *Tx) hasEntry(key string) bool {
+	_, found := t.findEntry(key)
+	return found
+}
+
 func (t *Tx) hasReadAnyOf(items []*wire.Item) bool {
 	scanned := collectRanges(t.ranges)
 	return slices.ContainsFunc(items, func(item *wire.Item) bool {
@@ -162,7 +167,7 @@ func (t *Tx) buildRefreshOptions(isFinal bool) *wire.RefreshOptions {
 	}
 	options := &wire.RefreshOptions{
 		RunUs:        uint32(min(t.engine.runtime.GetMonotonicTime()-t.startedAt, time.Hour).Microseconds()),
-		FollowedKeys: t.followedKeys, LimitedScans: t.limitedScans,
+		FollowedKeys: t.followedKeys, LimitedScans: t.limitedScans, AcceptsRemovedKeys: true,
 	}
 	for _, answered := range t.queries.list {
 		options.Queries = append(options.Queries, answered.query)

@@ -25,11 +25,11 @@ type grantItems struct {
 	pending     []*remoteCopy // of missingKeys; the grant waits for them
 }
 
-// allBodyReads iterates over the reads of r that are not of counters.
+// allBodyReads iterates over the reads of r that are not of counters, or of conditional keys.
 func (r *lockRequest) allBodyReads(yield func(*wire.Part, *wire.Read) bool) {
 	for _, part := range r.Parts {
 		for _, read := range part.Reads {
-			if read.Counter == "" && !yield(part, read) {
+			if read.Counter == "" && !r.queue.session.isConditionalRead(read) && !yield(part, read) {
 				return
 			}
 		}

@@ -46,7 +46,12 @@ func (r *lockRequest) sharesReads() bool {
 
 func (p *lockPlan) addPart(part *wire.Part, sharesReads bool) {
 	for _, read := range part.Reads {
-		shard, name := p.findShard(read.Key, part.Shard), [2]string{read.Key, read.Counter}
+		shard, name := part.Shard, [2]string{read.Key, read.Counter}
+		if !p.lock.queue.session.isConditionalRead(read) {
+			shard = p.findShard(read.Key, part.Shard)
+		} else if _, hasMoved := p.lock.movedKeys[read.Key]; hasMoved { // the grant must not name the shard of a hidden object (A1)
+			continue
+		}
 		planned, merged := p.openShard(shard), p.reads[name]
 		planned.SharesReads = planned.SharesReads || sharesReads
 		if merged == nil {

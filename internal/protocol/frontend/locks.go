@@ -266,9 +266,11 @@ func (ls *lockService) fetchReferents(lock *advisoryLock, waitCount int) {
 // addItems takes the items of a response to a wire.ShardLock. Those of moving objects have no version.
 func (l *advisoryLock) addItems(items []*wire.Item) {
 	for _, item := range items {
-		if item.Version == 0 && !item.Absent {
+		switch {
+		case l.queue.session.isConditional(item.Key): // see range_locks.go
+		case item.Version == 0 && !item.Absent:
 			l.staleKeys = append(l.staleKeys, item.Key)
-		} else {
+		default:
 			l.items = append(l.items, item)
 		}
 	}
@@ -309,7 +311,7 @@ func (ls *lockService) grantLock(lock *advisoryLock) {
 	ls.renewLock(lock, lock.lease)
 	brief := &wire.LockGrant{Lock: lock.id, LeaseUs: uint32(lock.lease.Microseconds())}
 	grant := &wire.LockGrant{
-		Lock: lock.id, LeaseUs: brief.LeaseUs, Shards: lock.shards, Key: q.key, StaleKeys: lock.staleKeys,
+		Lock: lock.id, LeaseUs: brief.LeaseUs, Shards: lock.shards, Key: q.key, StaleKeys: append(lock.staleKeys, lock.listConditionalKeys()...),
 		WaitUs: uint32((now - lock.members[0].arrivedAt).Microseconds()),
 	}
 	if q.key != "" {
@@ -321,8 +323,7 @@ func (ls *lockService) grantLock(lock *advisoryLock) {
 		ls.countTurn(lock, &ls.process.Counters.LockTurnMembers)
 	}
 	// The leaders keep the members' keys for as long as the client renews the lease, so the lock counts as a request.
-	ls.lockRequestCount++
-	ls.lockRequestBytes += lock.requestBytes
+	ls.chargeRequest(q.session, 1, lock.requestBytes)
 	ls.answerLockRequest(lock.members[0], &wire.Response{Grant: grant, Items: lock.items, Pages: lock.pages})
 	for _, member := range lock.members[1:] {
 		ls.answerLockRequest(member, &wire.Response{Grant: brief})
@@ -368,8 +369,7 @@ func (ls *lockService) endLock(lock *advisoryLock, parts []*wire.Part) {
 	ls.enterPhase(lock, &ls.process.Counters.LockTurnHandoffMicroseconds)
 	delete(ls.byID, lock.id)
 	if lock.lease != 0 {
-		ls.lockRequestCount--
-		ls.lockRequestBytes -= lock.requestBytes
+		ls.chargeRequest(lock.queue.session, -1, -lock.requestBytes)
 	}
 	ls.releaseShards(lock, parts)
 }

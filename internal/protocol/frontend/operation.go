@@ -56,6 +56,9 @@ type requestState struct {
 	// schemasVersion is that of the schemas which the commit has passed.
 	schemasVersion uint64
 
+	// hiddenKeys are the conditional keys whose reads guardRequest has taken out of a refresh.
+	hiddenKeys []string
+
 	// group is that of a read, or of the one validation that a request may need. A commit uses only its response.
 	group      callGroup
 	commit     pendingCommit
@@ -129,5 +132,5 @@ func (h *Frontend) bindContinuations(op *operation) {
 	op.finish = func(response *wire.Response) { h.finish(op, response) }
 	op.finishCommit = func(response *wire.Response) { h.commits.finishCommit(op, response) }
 	op.finishValidation = func(response *wire.Response) { h.reads.finishValidation(op, response) }
-	op.sendValidation = func(response *wire.Response) { h.reads.sendValidation(op, h.reads.hideRefresh(op.session, response)) }
+	op.sendValidation = func(response *wire.Response) { h.reads.sendValidation(op, h.reads.hideRefresh(op, response)) }
 }

@@ -1,11 +1,13 @@
 package frontend
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/index"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/participant/readset"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/query"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/watch"
 )
@@ -25,6 +27,8 @@ func (s *session) isConditional(key string) bool {
 func (s *session) isHidden(item *wire.Item) bool {
 	return s.isConditional(item.Key) && !s.ranges.AllowsItem(item)
 }
+
+func (s *session) isHiddenBody(item *wire.Item) bool { return item.Counter == "" && s.isHidden(item) }
 
 func (s *session) isConditionalRead(read *wire.Read) bool { return s.isConditional(read.Key) }
 
@@ -64,35 +68,47 @@ func newRangeDenial(x *index.Index) *wire.Failure {
 func (rs *readService) guardRequest(op *operation, request *wire.Request, refuse func(*wire.Failure), start func()) bool {
 	s := op.session
 	if read := request.GetRead(); read != nil && slices.ContainsFunc(read.Keys, s.isConditional) {
-		// It takes no lock, since the object may be another's, and so it gets no prepared write.
+		// It holds no item, since the object may be another's, and so it gets no prepared write.
 		rs.readConditionally(op, &wire.ReadRequest{Keys: read.Keys, Counters: read.Counters, Locations: read.Locations, SkipsCache: read.SkipsCache})
 		return true
 	}
-	claims := map[string]*claim{}
-	var keys []string
-	for _, part := range slices.Concat(request.GetCommit().GetParts(), request.GetValidate().GetParts()) {
-		for _, read := range part.Reads {
-			if !s.isConditionalRead(read) {
-				continue
-			} else if claims[read.Key] == nil {
-				keys, claims[read.Key], part.Reads = append(keys, read.Key), &claim{part: part}, slices.Clip(part.Reads) // an arena has more after them
-			}
-			if c := claims[read.Key]; read.Counter == "" {
-				c.version, c.hasBody = max(c.version, read.Version), true
-			}
-		}
-	}
-	if len(keys) == 0 {
+	validation := request.GetValidate()
+	parts := slices.Concat(request.GetCommit().GetParts(), validation.GetParts())
+	if !s.readsConditionally(parts) {
 		return false
 	}
-	if validation := request.GetValidate(); validation != nil {
+	if validation != nil {
 		validation.Wait = 0 // the client polls, because a wake-up could follow a hidden change
 		if refresh := validation.Refresh; refresh != nil {
 			refresh.FollowedKeys, refresh.FollowedLabels = nil, nil // those could be the references of a hidden version
 		}
 	}
-	rs.checkClaims(s, keys, claims, refuse, start)
+	rs.checkClaims(s, parts, func(hiddenKeys []string, failure *wire.Failure) {
+		switch {
+		case failure != nil:
+			refuse(failure)
+		case len(hiddenKeys) > 0 && !validation.GetRefresh().GetAcceptsRemovedKeys():
+			refuse(newStaleFailure(hiddenKeys))
+		default:
+			op.hiddenKeys = hiddenKeys
+			removeReads(parts, hiddenKeys)
+			start()
+		}
+	})
 	return true
+}
+
+func (s *session) readsConditionally(parts []*wire.Part) bool {
+	return s.ranges != nil && slices.ContainsFunc(parts, func(part *wire.Part) bool { return slices.ContainsFunc(part.Reads, s.isConditionalRead) })
+}
+
+func removeReads(parts []*wire.Part, sortedKeys []string) {
+	for _, part := range parts {
+		part.Reads = slices.DeleteFunc(part.Reads, func(read *wire.Read) bool {
+			_, found := slices.BinarySearch(sortedKeys, read.Key)
+			return found
+		})
+	}
 }
 
 // readConditionally answers read. A counter is visible while its object's body is, so the bodies are read before the
@@ -118,17 +134,53 @@ func (rs *readService) readConditionally(op *operation, read *wire.ReadRequest) 
 			response.Items = slices.DeleteFunc(response.Items, func(item *wire.Item) bool { // the client asks for those again
 				return item.Counter != "" && s.isConditional(item.Key) && !isChecked[item.Key]
 			})
-			rs.validateItems(s, before.Items, func(failure *wire.Failure) {
-				if failure.GetCode() == wire.Code_CODE_STALE {
-					failure = wire.NewFailure(wire.Code_CODE_RETRY, "an object has changed while its counters were read")
-				}
-				if failure != nil {
-					response = &wire.Response{Failure: failure}
-				}
-				op.finish(response)
-			})
+			rs.confirmCounters(op, before.Items, response)
 		})
 	})
+}
+
+// confirmCounters sends response if bodies, which are visible and were read before it, are still current. Otherwise it
+// refreshes them together with its conditional counters (V1), because a busy body would change during every attempt.
+func (rs *readService) confirmCounters(op *operation, bodies []*wire.Item, response *wire.Response) {
+	s := op.session
+	rs.validateItems(s, bodies, func(failure *wire.Failure) {
+		if failure == nil {
+			op.finish(response)
+			return
+		} else if failure.Code != wire.Code_CODE_STALE {
+			op.finish(&wire.Response{Failure: failure})
+			return
+		}
+		counters := slices.DeleteFunc(slices.Clone(response.Items), func(item *wire.Item) bool { return item.Counter == "" || !s.isConditional(item.Key) })
+		request := rs.buildValidation(slices.Concat(bodies, counters))
+		request.Refresh = &wire.RefreshOptions{RunUs: uint32((rs.process.Now - op.startedAt).Microseconds())}
+		rs.validateReads(op, request, nil, func(refreshed *wire.Response) { op.finish(s.applyRefresh(response, refreshed)) })
+	})
+}
+
+// applyRefresh returns response with the counters of refreshed, or a refusal if that has failed or has a hidden body.
+func (s *session) applyRefresh(response, refreshed *wire.Response) *wire.Response {
+	if refreshed.Failure.GetCode() == wire.Code_CODE_STALE {
+		return &wire.Response{Failure: wire.NewFailure(wire.Code_CODE_RETRY, "an object has changed while its counters were read")}
+	} else if refreshed.Failure != nil {
+		return &wire.Response{Failure: refreshed.Failure}
+	}
+	changes := map[readset.Name]*wire.Item{}
+	for _, item := range refreshed.Items {
+		if s.isHiddenBody(item) {
+			return &wire.Response{Failure: s.newObjectDenial(item.Key)}
+		}
+		changes[readset.Name{Key: item.Key, Counter: item.Counter}] = item
+	}
+	for i, item := range response.Items {
+		response.Items[i] = cmp.Or(changes[readset.Name{Key: item.Key, Counter: item.Counter}], item)
+	}
+	return response
+}
+
+func (s *session) newObjectDenial(key string) *wire.Failure {
+	return wire.NewFailure(wire.Code_CODE_PERMISSION_DENIED,
+		"%q may not read key %q: it is absent, or outside the ranges of the credential", s.principal, key)
 }
 
 // readVisibleBodies passes the response to read to done, unless it finishes op with a failure or because a body is
@@ -136,7 +188,7 @@ func (rs *readService) readConditionally(op *operation, read *wire.ReadRequest) 
 func (rs *readService) readVisibleBodies(op *operation, read *wire.ReadRequest, readCount int, done func(*wire.Response)) {
 	s := op.session
 	rs.calls.startCalls(s, rs.locator.splitRead(read), !read.SkipsCache, func(response *wire.Response) {
-		position := slices.IndexFunc(response.Items, func(item *wire.Item) bool { return item.Counter == "" && s.isHidden(item) })
+		position := slices.IndexFunc(response.Items, s.isHiddenBody)
 		if response.Failure != nil {
 			op.finish(response)
 			return
@@ -150,8 +202,7 @@ func (rs *readService) readVisibleBodies(op *operation, read *wire.ReadRequest, 
 			case isStale && readCount < maxDenialReadCount:
 				rs.readVisibleBodies(op, read, readCount+1, done)
 			case isStale || failure == nil:
-				op.finish(&wire.Response{Failure: wire.NewFailure(wire.Code_CODE_PERMISSION_DENIED,
-					"%q may not read key %q: it is absent, or outside the ranges of the credential", s.principal, hidden.Key)})
+				op.finish(&wire.Response{Failure: s.newObjectDenial(hidden.Key)})
 			default:
 				op.finish(&wire.Response{Failure: failure})
 			}
@@ -159,13 +210,17 @@ func (rs *readService) readVisibleBodies(op *operation, read *wire.ReadRequest, 
 	})
 }
 
-func (rs *readService) validateItems(s *session, items []*wire.Item, done func(*wire.Failure)) {
+func (rs *readService) buildValidation(items []*wire.Item) *wire.ValidateRequest {
 	request := new(wire.ValidateRequest)
 	for _, item := range items {
 		part := wire.OpenPart(&request.Parts, wire.DecodeLocation(item.Location, rs.locator.getShard(item.Key)))
 		part.Reads = append(part.Reads, wire.NewRead(item))
 	}
-	rs.calls.startCalls(s, appendValidationCalls(nil, request), false, func(response *wire.Response) { done(response.Failure) })
+	return request
+}
+
+func (rs *readService) validateItems(s *session, items []*wire.Item, done func(*wire.Failure)) {
+	rs.calls.startCalls(s, appendValidationCalls(nil, rs.buildValidation(items)), false, func(response *wire.Response) { done(response.Failure) })
 }
 
 // claim is what a read set has of a conditional key.
@@ -175,33 +230,48 @@ type claim struct {
 	version uint64 // the highest one of the body
 }
 
-// checkClaims calls start unless the object of one of keys is hidden, or has not reached its claimed version. Versions
-// only grow (P4), so no leader can then confirm a guess about a hidden version. A read of only counters gets that of the body.
-func (rs *readService) checkClaims(s *session, keys []string, claims map[string]*claim, refuse func(*wire.Failure), start func()) {
-	read := &wire.ReadRequest{Keys: keys[:min(len(keys), keyspace.MaxKeysPerRead)], SkipsCache: true}
-	rs.calls.startCalls(s, rs.locator.splitRead(read), false, func(response *wire.Response) {
-		var staleKeys []string
+// checkClaims passes to done, in ascending order, the conditional keys of parts whose objects are hidden, or have not reached
+// their claimed versions. Versions only grow (P4), so no leader can confirm a guess about a hidden version of another one.
+// A read of only counters gets that of the body.
+func (rs *readService) checkClaims(s *session, parts []*wire.Part, done func(hiddenKeys []string, failure *wire.Failure)) {
+	claims := map[string]*claim{}
+	var keys, hiddenKeys []string
+	for _, part := range parts {
+		for _, read := range part.Reads {
+			if !s.isConditionalRead(read) {
+				continue
+			} else if claims[read.Key] == nil {
+				keys, claims[read.Key], part.Reads = append(keys, read.Key), &claim{part: part}, slices.Clip(part.Reads) // an arena has more after them
+			}
+			if c := claims[read.Key]; read.Counter == "" {
+				c.version, c.hasBody = max(c.version, read.Version), true
+			}
+		}
+	}
+	var checkPage func()
+	takePage := func(response *wire.Response) {
 		for _, item := range response.Items {
 			switch c := claims[item.Key]; {
 			case c == nil:
 			case s.isHidden(item) || item.Version < c.version:
-				staleKeys = append(staleKeys, item.Key)
+				hiddenKeys = append(hiddenKeys, item.Key)
 			case !c.hasBody:
 				c.part.Reads = append(c.part.Reads, wire.NewRead(item))
 			}
 			delete(claims, item.Key)
 		}
-		switch {
-		case response.Failure != nil:
-			refuse(response.Failure)
-		case len(staleKeys) > 0:
-			refuse(newStaleFailure(staleKeys))
-		case len(claims) > 0:
-			rs.checkClaims(s, slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return claims[key] == nil }), claims, refuse, start)
-		default:
-			start()
+		if keys = slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return claims[key] == nil }); response.Failure == nil && len(keys) > 0 {
+			checkPage()
+			return
 		}
-	})
+		slices.Sort(hiddenKeys)
+		done(hiddenKeys, response.Failure)
+	}
+	checkPage = func() {
+		read := &wire.ReadRequest{Keys: keys[:min(len(keys), keyspace.MaxKeysPerRead)], SkipsCache: true}
+		rs.calls.startCalls(s, rs.locator.splitRead(read), false, takePage)
+	}
+	checkPage()
 }
 
 func newStaleFailure(keys []string) *wire.Failure {
@@ -209,22 +279,38 @@ func newStaleFailure(keys []string) *wire.Failure {
 	return &wire.Failure{Code: wire.Code_CODE_STALE, Message: "an object has changed since it was read", StaleKeys: keys}
 }
 
-// removeConditionalReads keeps an advisory lock off the objects that may be another's. The commit validates those reads.
-func (s *session) removeConditionalReads(request *wire.LockRequest) {
-	for _, part := range request.Parts {
-		part.Reads = slices.DeleteFunc(part.Reads, s.isConditionalRead)
-	}
-}
-
-// hideRefresh returns the response to a validation, or a refusal if its refresh has found a hidden version.
-func (rs *readService) hideRefresh(s *session, response *wire.Response) *wire.Response {
-	if s.ranges == nil || !slices.ContainsFunc(response.Items, s.isHidden) {
+// hideRefresh returns the response to the validation of op without its hidden objects. The set has the body of each of its
+// conditional counters, so a counter is visible unless that body is hidden.
+func (rs *readService) hideRefresh(op *operation, response *wire.Response) *wire.Response {
+	s, request, refresh := op.session, op.validation.request, response.Refresh
+	if s.ranges == nil || response.Failure != nil {
 		return response
 	}
-	if refresh := response.Refresh; refresh.GetLock() != 0 {
+	isInRequest, isHidden, removedKeys := map[string]bool{}, map[string]bool{}, op.hiddenKeys
+	for _, part := range request.Parts {
+		for _, read := range part.Reads {
+			isInRequest[read.Key] = true
+		}
+	}
+	for _, item := range response.Items {
+		if isHidden[item.Key] = isHidden[item.Key] || s.isHiddenBody(item); item.Counter == "" && isHidden[item.Key] && isInRequest[item.Key] {
+			removedKeys = append(removedKeys, item.Key)
+		}
+	}
+	response.Items = slices.DeleteFunc(response.Items, func(item *wire.Item) bool {
+		return isHidden[item.Key] || item.Counter != "" && s.isConditional(item.Key) && !isInRequest[item.Key]
+	})
+	if len(removedKeys) == 0 {
+		return response
+	}
+	if refresh != nil && request.Refresh.AcceptsRemovedKeys {
+		refresh.RemovedKeys = slices.Sorted(slices.Values(removedKeys)) // their order could tell when each has left
+		return response
+	}
+	if refresh.GetLock() != 0 {
 		rs.calls.forwardRelease(&wire.Release{Transaction: refresh.Lock, Shards: slices.Clone(refresh.LockShards)})
 	}
-	return &wire.Response{Failure: newStaleFailure(nil)}
+	return &wire.Response{Failure: newStaleFailure(removedKeys)}
 }
 
 // hideObjects removes the hidden versions, and the locations of conditional keys, from the response to a query, a

@@ -72,10 +72,7 @@ func (h *Frontend) serveWithoutAdmission(s *session, request *wire.Request) bool
 	}
 	s.recordActivity(h.process.Now)
 	if request.GetLock() != nil {
-		if s.ranges != nil {
-			s.removeConditionalReads(request.GetLock())
-		}
-		h.locks.requestLock(s, request)
+		h.requestLock(s, request)
 		return true
 	}
 	return false
@@ -133,9 +130,7 @@ func (h *Frontend) enqueueRequest(op *operation, request *wire.Request) {
 func (h *Frontend) startRequest(op *operation, request *wire.Request) {
 	op.startedAt = h.process.Now
 	op.contention = h.locks.findContention(request.GetCommit().GetTransaction())
-	if op.lock = h.locks.findRequestLock(request); op.lock != nil {
-		h.locks.beginLockedRequest(op.lock, request)
-	}
+	op.lock = h.locks.findRequestLock(request)
 	if op.session.ranges == nil || !h.guardRequest(op, request) {
 		h.dispatchRequest(op, request)
 	}
@@ -143,11 +138,15 @@ func (h *Frontend) startRequest(op *operation, request *wire.Request) {
 
 // guardRequest reports whether request waits for the check of its conditional keys (A1).
 func (h *Frontend) guardRequest(op *operation, request *wire.Request) bool {
+	if op.lock != nil {
+		h.locks.extendLock(op.lock)
+	}
 	refuse := func(failure *wire.Failure) {
 		if op.isCommit {
 			op.knownCatalogVersion = h.catalogs.translateVersion(request.GetCommit().CatalogVersion)
 			h.commits.refuseCommit(op, request.GetCommit(), failure)
 		} else {
+			h.locks.endLock(op.lock, nil) // as the validation would have
 			h.finish(op, &wire.Response{Failure: failure})
 		}
 	}
@@ -155,6 +154,9 @@ func (h *Frontend) guardRequest(op *operation, request *wire.Request) bool {
 }
 
 func (h *Frontend) dispatchRequest(op *operation, request *wire.Request) {
+	if op.lock != nil {
+		h.locks.beginLockedRequest(op.lock, request)
+	}
 	switch {
 	case request.GetRead() != nil:
 		h.reads.read(op, request.GetRead())
@@ -220,13 +222,15 @@ func (h *Frontend) finish(op *operation, response *wire.Response) {
 }
 
 func (h *Frontend) resolve(s *session, request *wire.Request) {
-	if h.resolveCount >= h.limits.Requests {
+	if !h.mayResolve(s, request.GetResolve()) {
 		h.sessions.sendResponse(s, request.Id, &wire.Response{Failure: wire.NewFailure(wire.Code_CODE_IN_DOUBT, "the server is resolving %d attempts", h.resolveCount)})
 		return
 	}
 	h.resolveCount++
+	s.resolveCount++
 	h.coordinator.Resolve(request.GetResolve(), func(response *wire.Response) {
 		h.resolveCount--
+		s.resolveCount--
 		if result := response.Call; result.GetCallerHash() != 0 {
 			if s.canRead != nil && result.CallerHash != wire.HashPrincipal(s.principal) {
 				response = &wire.Response{Failure: wire.NewFailure(wire.Code_CODE_PERMISSION_DENIED,

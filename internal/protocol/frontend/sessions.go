@@ -44,6 +44,8 @@ type session struct {
 	watchLoadCount   int // of those requests
 	isClosed         bool
 	grants           grantHistory
+	lockRequests     lockUsage
+	resolveCount     int
 	affinity         leaderAffinity
 
 	deferredInvalidations

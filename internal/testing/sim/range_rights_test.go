@@ -83,10 +83,15 @@ func (l *transferLoad) checkResponse(request *wire.Request, response *wire.Respo
 			l.counters["sim_range_items"]++
 		}
 	}
+	if response.Grant != nil && len(response.Items) > 0 {
+		l.failf("the grant for %v has copies: %v", request, response)
+	}
 	for _, part := range slices.Concat(request.GetValidate().GetParts(), request.GetCommit().GetParts()) {
 		for _, read := range part.Reads {
 			isHidden := slices.ContainsFunc(l.hiddenReads, func(hidden *wire.Read) bool { return wire.Equal(hidden, read) })
-			if isHidden && response.Failure == nil && response.Refresh == nil {
+			isReplaced := slices.Contains(response.Refresh.GetRemovedKeys(), read.Key) ||
+				slices.ContainsFunc(response.Items, func(item *wire.Item) bool { return item.Key == read.Key && item.Counter == "" })
+			if isHidden && response.Failure == nil && !isReplaced {
 				l.failf("%v has confirmed the hidden state %v", request, read)
 			}
 		}
@@ -99,7 +104,13 @@ func (l *transferLoad) drawRequest() *wire.Request {
 	if !keyspace.IsMovable(read.Key) || l.random.drawBool(0.5) {
 		part.Shard = keyspace.FindShard(read.Key, uint32(l.config.shardCount))
 	}
-	switch l.random.IntN(6) {
+	if l.random.drawBool(0.3) {
+		part.Reads = append(part.Reads, &wire.Read{Key: read.Key, Counter: "n"})
+	}
+	switch l.random.IntN(7) {
+	case 4:
+		lock := &wire.LockRequest{Member: l.random.Uint64(), Parts: []*wire.Part{part}, FollowedRefs: []*wire.Ref{{Label: "x", Key: read.Key}}}
+		return &wire.Request{Operation: &wire.Request_Lock{Lock: lock}}
 	case 3:
 		return &wire.Request{Operation: &wire.Request_Read{Read: &wire.ReadRequest{Keys: []string{read.Key}, Counters: []string{"n"}}}}
 	case 0:
@@ -109,7 +120,7 @@ func (l *transferLoad) drawRequest() *wire.Request {
 	case 2:
 		return &wire.Request{Operation: &wire.Request_Traverse{Traverse: &wire.TraverseRequest{Keys: []string{read.Key}, Depth: 2, PrefersAtomic: true}}}
 	}
-	refresh := drawElement(l.random, nil, &wire.RefreshOptions{FollowedLabels: []string{"x"}, Queries: []*wire.Query{query}})
+	refresh := drawElement(l.random, nil, &wire.RefreshOptions{FollowedLabels: []string{"x"}, Queries: []*wire.Query{query}, AcceptsRemovedKeys: l.random.drawBool(0.7)})
 	return &wire.Request{Operation: &wire.Request_Validate{Validate: &wire.ValidateRequest{Parts: []*wire.Part{part}, Refresh: refresh}}}
 }
 
