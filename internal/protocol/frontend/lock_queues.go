@@ -113,8 +113,7 @@ func (ls *lockService) requestLock(s *session, request *wire.Request) {
 	}
 	q.statistics.addWaitingRequest(r, ls.process.Now)
 	ls.waitersByName[waiterName{s, r.Member}] = r
-	ls.lockRequestCount++
-	ls.lockRequestBytes += r.bytes
+	ls.chargeRequest(s, 1, r.bytes)
 	index := q.findIndex(r)
 	q.requests = slices.Insert(q.requests, index, r)
 	if shard, _ := r.findShard(key); isShared && q.statistics.hasBacklog(ls.process.Now) && ls.leadsShard(shard) {
@@ -135,8 +134,7 @@ func (ls *lockService) answerLockRequest(r *lockRequest, response *wire.Response
 	q := r.queue
 	q.statistics.removeWaiter(r)
 	delete(ls.waitersByName, waiterName{q.session, r.Member})
-	ls.lockRequestCount--
-	ls.lockRequestBytes -= r.bytes
+	ls.chargeRequest(q.session, -1, -r.bytes)
 	q.requests = fifo.RemoveAt(q.requests, slices.Index(q.requests, r))
 	if len(q.requests) == 0 && ls.lockQueues[q.lockQueueName] == q {
 		delete(ls.lockQueues, q.lockQueueName)
