@@ -134,28 +134,29 @@ func (rs *readService) readConditionally(op *operation, read *wire.ReadRequest) 
 			response.Items = slices.DeleteFunc(response.Items, func(item *wire.Item) bool { // the client asks for those again
 				return item.Counter != "" && s.isConditional(item.Key) && !isChecked[item.Key]
 			})
-			rs.confirmCounters(op, before.Items, response)
+			rs.validateItems(s, before.Items, func(failure *wire.Failure) {
+				unconfirmed := response
+				if failure != nil {
+					response = &wire.Response{Failure: failure}
+				}
+				if response.Failure.GetCode() == wire.Code_CODE_STALE {
+					rs.refreshCounters(op, before.Items, unconfirmed)
+				} else {
+					op.finish(response)
+				}
+			})
 		})
 	})
 }
 
-// confirmCounters sends response if bodies, which are visible and were read before it, are still current. Otherwise it
-// refreshes them together with its conditional counters (V1), because a busy body would change during every attempt.
-func (rs *readService) confirmCounters(op *operation, bodies []*wire.Item, response *wire.Response) {
+// refreshCounters sends response with conditional counters that were current together with their bodies (V1). Some of bodies
+// have changed since they were read, and a busy one would do so during every further attempt.
+func (rs *readService) refreshCounters(op *operation, bodies []*wire.Item, response *wire.Response) {
 	s := op.session
-	rs.validateItems(s, bodies, func(failure *wire.Failure) {
-		if failure == nil {
-			op.finish(response)
-			return
-		} else if failure.Code != wire.Code_CODE_STALE {
-			op.finish(&wire.Response{Failure: failure})
-			return
-		}
-		counters := slices.DeleteFunc(slices.Clone(response.Items), func(item *wire.Item) bool { return item.Counter == "" || !s.isConditional(item.Key) })
-		request := rs.buildValidation(slices.Concat(bodies, counters))
-		request.Refresh = &wire.RefreshOptions{RunUs: uint32((rs.process.Now - op.startedAt).Microseconds())}
-		rs.validateReads(op, request, nil, func(refreshed *wire.Response) { op.finish(s.applyRefresh(response, refreshed)) })
-	})
+	counters := slices.DeleteFunc(slices.Clone(response.Items), func(item *wire.Item) bool { return item.Counter == "" || !s.isConditional(item.Key) })
+	request := rs.buildValidation(slices.Concat(bodies, counters))
+	request.Refresh = &wire.RefreshOptions{RunUs: uint32((rs.process.Now - op.startedAt).Microseconds())}
+	rs.validateReads(op, request, nil, func(refreshed *wire.Response) { op.finish(s.applyRefresh(response, refreshed)) })
 }
 
 // applyRefresh returns response with the counters of refreshed, or a refusal if that has failed or has a hidden body.
@@ -283,7 +284,7 @@ func newStaleFailure(keys []string) *wire.Failure {
 // conditional counters, so a counter is visible unless that body is hidden.
 func (rs *readService) hideRefresh(op *operation, response *wire.Response) *wire.Response {
 	s, request, refresh := op.session, op.validation.request, response.Refresh
-	if s.ranges == nil || response.Failure != nil {
+	if s.ranges == nil || !slices.ContainsFunc(response.Items, s.isHidden) && len(op.hiddenKeys) == 0 || response.Failure != nil {
 		return response
 	}
 	isInRequest, isHidden, removedKeys := map[string]bool{}, map[string]bool{}, op.hiddenKeys
