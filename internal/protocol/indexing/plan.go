@@ -6,6 +6,7 @@ package indexing
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/index"
@@ -21,6 +22,8 @@ const maxEntryBytes = index.MaxChangedEntryBytes
 type Plan struct {
 	catalog    *index.Catalog
 	shardCount uint32
+	// isMaintenance exempts a restore and a standby from index.MaxChangedEntryCount, because they cannot split an object.
+	isMaintenance bool
 	// failure is the first reason to refuse the commit.
 	failure *wire.Failure
 
@@ -60,7 +63,7 @@ func NewPlan(catalog *index.Catalog, commit *wire.Commit, knownVersion uint64, s
 				continue
 			}
 			if p == nil {
-				p = &Plan{catalog: catalog, shardCount: shardCount}
+				p = &Plan{catalog: catalog, shardCount: shardCount, isMaintenance: commit.IsMaintenance}
 			}
 			if commit.IsBatch && batch.mayHideViolation(write, hint) {
 				p.failure = unsafeBatch
@@ -127,6 +130,9 @@ func (p *Plan) deriveEntries(write *wire.Write, previous wire.Body) {
 		next.Content = wire.EditContent(previous.Content, write.RefEdits)
 	}
 	changes, err := p.catalog.DeriveChanges(write.Key, previous, next)
+	if err == nil && !p.isMaintenance {
+		err = p.checkEntryCount(write.Key, next, changes)
+	}
 	if err != nil {
 		p.failure = index.NewEntryFailure(write.Key, err)
 		return
@@ -156,6 +162,19 @@ func (p *Plan) deriveEntries(write *wire.Write, previous wire.Body) {
 		p.failure = wire.NewFailure(wire.Code_CODE_TOO_LARGE,
 			"the transaction changes at least %d bytes of index entries; the limit is %d (32 MiB)", p.entryBytes, maxEntryBytes)
 	}
+}
+
+// checkEntryCount enforces index.MaxChangedEntryCount before the changes of the object with key join p. An index's build may
+// have given an object more entries, so it can always be deleted alone.
+func (p *Plan) checkEntryCount(key string, next wire.Body, changes index.Changes) error {
+	addedCount := len(changes.Removed) + len(changes.Added)
+	if changedCount := len(p.entryWrites) + addedCount; addedCount > 0 && changedCount > index.MaxChangedEntryCount && (next.Exists || len(p.entryWrites) > 0) {
+		return fmt.Errorf("the transaction changes at least %d index entries; the limit is %d", changedCount, index.MaxChangedEntryCount)
+	}
+	if len(changes.Added) > len(changes.Removed) {
+		return p.catalog.CheckEntryCount(key, next.Content)
+	}
+	return nil
 }
 
 // openEntryWrite returns the write of an entry, which is a deletion at first. Only a unique entry has several objects.

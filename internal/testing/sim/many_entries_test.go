@@ -13,8 +13,8 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
-// On these slow processors, 4,000 entries stall an event loop for seconds, as 560,000 do on a real server. The first cost with a
-// failure ends the test.
+// On these slow processors, 4,000 entries stall an event loop for seconds, as 100,000 do on a starved real server. The first cost
+// with a failure ends the test.
 func TestWriteOfManyIndexEntriesCommitsOrIsRefused(t *testing.T) {
 	t.Parallel()
 	const timeout, minPerKiB = 45 * time.Second, 16 * time.Millisecond

@@ -1,0 +1,61 @@
+package indexing
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/index"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+const indexCount = 4
+
+// buildManifest returns a body that has entryCount entries in all indexes, for the numbers from first.
+func buildManifest(first, entryCount int) wire.Body {
+	value := []byte(`{"parcels":[`)
+	for number := range entryCount / indexCount {
+		value = fmt.Appendf(value, "%d,", first+number)
+	}
+	return wire.Body{Content: wire.Encode(&wire.Content{Value: append(value[:len(value)-1], "]}"...)}), Exists: true}
+}
+
+func TestCommitChangesALimitedNumberOfEntries(t *testing.T) {
+	t.Parallel()
+	source := &wire.IndexCatalog{Version: 1}
+	for id := range uint64(indexCount) {
+		source.Indexes = append(source.Indexes, &wire.CatalogIndex{Id: id + 1, Definition: &wire.IndexDefinition{
+			Name: fmt.Sprint("parcels", id), Prefix: "m/", Fields: []string{"parcels[]"}, PartitionCount: index.MinPartitionCount, EncodingVersion: 1,
+		}})
+	}
+	const limit = index.MaxChangedEntryCount
+	catalog, absent, half, full, excessive := index.MustCompileCatalog(source), wire.Body{}, buildManifest(0, limit/2), buildManifest(0, limit), buildManifest(0, limit+indexCount)
+	type change struct{ previous, next wire.Body }
+	for name, c := range map[string]struct {
+		changes                  []change
+		isMaintenance, isRefused bool
+	}{
+		"creation at the limit":             {changes: []change{{absent, full}}},
+		"creation past it":                  {changes: []change{{absent, excessive}}, isRefused: true},
+		"restore past it":                   {changes: []change{{absent, excessive}}, isMaintenance: true},
+		"growth past it":                    {changes: []change{{full, excessive}}, isRefused: true},
+		"replacement past it":               {changes: []change{{half, buildManifest(limit, limit/2+indexCount)}}, isRefused: true},
+		"several objects past it":           {changes: []change{{absent, half}, {full, absent}}, isRefused: true},
+		"small change of an object past it": {changes: []change{{excessive, buildManifest(1, limit+indexCount)}}},
+		"deletion of an object past it":     {changes: []change{{excessive, absent}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			commit, stored := &wire.Commit{Parts: []*wire.Part{{}}, IsMaintenance: c.isMaintenance}, []*wire.Item(nil)
+			for number, changed := range c.changes {
+				key := fmt.Sprint("m/", number)
+				commit.Parts[0].Writes = append(commit.Parts[0].Writes, &wire.Write{Key: key, Content: changed.next.Content, Delete: !changed.next.Exists})
+				stored = append(stored, &wire.Item{Key: key, Content: changed.previous.Content, Absent: !changed.previous.Exists})
+			}
+			plan := NewPlan(catalog, commit, catalog.GetVersion(), 1)
+			plan.AddBodies(stored)
+			if failure := plan.FindFailure(commit); (failure != nil) != c.isRefused || c.isRefused && failure.Code != wire.Code_CODE_TOO_LARGE {
+				t.Errorf("the failure is %v, expected isRefused=%t", failure, c.isRefused)
+			}
+		})
+	}
+}
