@@ -23,7 +23,7 @@ func (s *Server) DialLocal(ctx context.Context, principal *auth.Principal) (*tra
 		}
 	}()
 	conn, welcome := transport.NewConn(clientSide, transport.Options{}), new(wire.Welcome)
-	conn.ChargeRelayedFrames(s.output.OutputAccount) // a WebSocket's reader may be slow
+	conn.ChargeRelayedFrames(&s.output.OutputAccount) // a WebSocket's reader may be slow
 	err := conn.Receive(welcome)
 	if err == nil && welcome.Failure != nil {
 		err = &transport.RefusedError{Address: s.GetAddress(), Failure: welcome.Failure}

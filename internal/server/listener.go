@@ -101,7 +101,7 @@ func (s *Server) serveClient(
 		return wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "server %s: %s", s.config.Name, reason)
 	}
 	conn.GuardClient(&s.metrics.frameBudget)
-	conn.ChargeOutput(s.output.OutputAccount)
+	conn.ChargeOutput(&s.output.OutputAccount)
 	session := &session{server: s, instance: current, conn: conn, principal: principal, isMaintenance: isMaintenance}
 	session.actor = audit.Actor{Principal: principal.Name, Address: conn.RemoteAddr().String()}
 	session.watchCredential(principal)

@@ -14,7 +14,7 @@ type memoryShares struct {
 
 func divideMemory(memoryBytes int) memoryShares {
 	return memoryShares{
-		incomingFrameBytes: max(memoryBytes/8, 128<<20), // the largest frame must pass
+		incomingFrameBytes: max((memoryBytes-128<<20)/8, 8<<20),
 		outputBytes:        max(memoryBytes/8, maxClientQueueBytes),
 		callBytes:          max(memoryBytes/16, 32<<20),
 		callCacheBytes:     memoryBytes / 64,

@@ -13,7 +13,7 @@ const maxOutputStall = 10 * time.Second
 // outputBudget shares memoryShares.outputBytes among the clients. Backlogs may fill half of it, and the limits of each client
 // shrink with the free part of that half. The other half is for the first result of each client without a backlog.
 type outputBudget struct {
-	*transport.OutputAccount
+	transport.OutputAccount
 	limitBytes int
 	checkedAt  time.Time // by evictStalledClients
 }

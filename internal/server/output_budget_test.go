@@ -16,7 +16,7 @@ const resultBytes = 400 << 10
 
 func newOutputInstance(memoryBytes int) *instance {
 	s := &Server{metrics: newMetrics(), logger: slog.New(slog.DiscardHandler)}
-	s.output = outputBudget{OutputAccount: transport.NewOutputAccount(), limitBytes: divideMemory(memoryBytes).outputBytes}
+	s.output.limitBytes = divideMemory(memoryBytes).outputBytes
 	return &instance{server: s, sessions: map[uint32]*session{}}
 }
 
@@ -24,7 +24,7 @@ func newOutputInstance(memoryBytes int) *instance {
 func addPipeSession(t *testing.T, i *instance) (*session, net.Conn) {
 	clientSide, serverSide := net.Pipe()
 	s := &session{server: i.server, instance: i, conn: transport.NewConn(serverSide, transport.Options{MaxQueueBytes: maxClientQueueBytes})}
-	s.conn.ChargeOutput(i.server.output.OutputAccount)
+	s.conn.ChargeOutput(&i.server.output.OutputAccount)
 	t.Cleanup(s.conn.Close)
 	i.sessions[uint32(len(i.sessions))] = s
 	return s, clientSide

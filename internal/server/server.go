@@ -78,8 +78,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	s := &Server{config: config, logger: config.Logger, metrics: newMetrics(), adopted: make(chan struct{}), started: make(chan struct{})}
 	s.audit = audit.NewLog(s.logger.Handler())
 	s.memory = divideMemory(config.MemoryBytes)
-	s.output = outputBudget{OutputAccount: transport.NewOutputAccount(), limitBytes: s.memory.outputBytes}
-	s.metrics.frameBudget.LimitBytes = s.memory.incomingFrameBytes
+	s.output.limitBytes = s.memory.outputBytes
+	s.metrics.frameBudget.SetLimit(s.memory.incomingFrameBytes)
 	// lifetime outlasts ctx by the graceful stop.
 	lifetime, fail := context.WithCancelCause(context.WithoutCancel(ctx))
 	s.fail = fail

@@ -130,8 +130,8 @@ func TestMalformedHelloIsAnswered(t *testing.T) {
 func TestIncompleteFramesShareOneBudget(t *testing.T) {
 	for name, start := range map[string]func(*testing.T, int, server.Config) ([]*testServer, []string){"new": startServers, "running": startCluster} {
 		t.Run(name, func(t *testing.T) {
-			const frameBytes = 80 << 20 // the budget is 128 MiB
-			servers, addresses := start(t, 1, server.Config{})
+			const frameBytes = 80 << 20 // the budget is 16 MiB, and one frame
+			servers, addresses := start(t, 1, server.Config{MemoryBytes: 256 << 20})
 			incomplete := append(encodeHeader(frameBytes), make([]byte, frameBytes-1)...)
 			first, socket, _ := openSession(t, addresses[0])
 			_, err := socket.Write(incomplete)
@@ -139,12 +139,28 @@ func TestIncompleteFramesShareOneBudget(t *testing.T) {
 			waitForPage(t, servers[0].config.HTTPAddress, "/metrics", "qgraph_incomplete_frame_bytes 8.38")
 
 			second, socket, _ := openSession(t, addresses[0])
-			go socket.Write(incomplete) //nolint:errcheck // the server closes the connection
-			requireRejection(t, second, "too many large frames")
-			_, err = servers[0].callAdmin(t, &wire.AdminRequest{GetLayout: true})
-			requireSuccess(t, err)
+			written := make(chan error, 1)
+			go func() {
+				_, err := socket.Write(incomplete)
+				written <- err
+			}()
+			for range 3 { // the server confirms that it is alive
+				var batch wire.ResponseBatch
+				if requireSuccess(t, second.Receive(&batch)); len(batch.Responses) > 0 || len(written) > 0 {
+					t.Fatalf("got %v and %d finished writes, expected that the second frame waits", &batch, len(written))
+				}
+			}
+			waitForPage(t, servers[0].config.HTTPAddress, "/metrics", "qgraph_incomplete_frame_bytes 8.38")
+			third, _, _ := openSession(t, addresses[0])
+			medium := newReadRequest()
+			medium.Id, medium.GetRead().Keys = 1, []string{strings.Repeat("k", 1<<20)}
+			if response := sendRequest(t, third, medium); response.Id != medium.Id {
+				t.Errorf("got %.200v, expected the answer to a request of 1 MiB", response)
+			}
 
 			first.Close()
+			requireSuccess(t, <-written)
+			second.Close()
 			waitForPage(t, servers[0].config.HTTPAddress, "/metrics", "qgraph_incomplete_frame_bytes 0\n")
 		})
 	}

@@ -168,7 +168,7 @@ func (c *Conn) enqueue(frame queuedFrame) error {
 	}
 	c.queue = append(c.queue, frame)
 	c.queuedBytes += frame.size + queuedFrameOverheadBytes
-	c.output.setQueuedBytes(c.queuedBytes)
+	c.output.queued.setBytes(c.queuedBytes)
 	isFirst := len(c.queue) == 1
 	c.mutex.Unlock()
 	if isFirst {
@@ -193,7 +193,7 @@ func (c *Conn) ReceiveSized(message Message) (int, error) {
 func (c *Conn) receive(message Message, maxBytes int) (int, error) {
 	var payload []byte
 	var err error
-	c.output.setRelayedBytes(0)
+	c.output.relayed.setBytes(0)
 	if polled := c.polled.Load(); polled != nil {
 		payload, err = polled.receiveDeclined()
 	} else if c.incomingLine != nil {
@@ -208,7 +208,7 @@ func (c *Conn) receive(message Message, maxBytes int) (int, error) {
 		return 0, c.reject(err)
 	}
 	c.countReceivedFrame(payload)
-	c.output.setRelayedBytes(len(payload))
+	c.output.relayed.setBytes(len(payload))
 	if err := message.UnmarshalVTUnsafe(payload); err != nil {
 		return 0, c.reject(fmt.Errorf("%w: cannot decode its %d bytes: %w", ErrCorruptFrame, len(payload), err))
 	}
@@ -314,7 +314,7 @@ func (c *Conn) runWriter() {
 	for {
 		c.mutex.Lock()
 		if c.queuedBytes -= writtenBytes; writtenBytes > 0 {
-			c.output.setQueuedBytes(c.queuedBytes)
+			c.output.queued.setBytes(c.queuedBytes)
 		}
 		frames = append(frames, c.queue...)
 		clear(c.queue)

@@ -93,7 +93,7 @@ type frameReader struct {
 	timer      *time.Timer // of the frame being read, or nil
 	// handleProgress, unless it is nil, is called when a part of a frame has arrived.
 	handleProgress func()
-	charge         *charge
+	charge         frameCharge
 	// lendsPayloads lets readPayload return a part of buffer, which the next call overwrites.
 	lendsPayloads bool
 }
@@ -168,14 +168,12 @@ func (r *frameReader) readBytes(size int) ([]byte, error) {
 		}
 		return slices.Clone(r.buffer[r.start-size : r.start]), nil
 	}
-	defer r.charge.setBytes(0) //nolint:errcheck // only an increase can fail
+	defer r.charge.release()
 	var payload []byte
 	for len(payload) < size {
 		if len(payload) == cap(payload) {
 			capacity := min(size, 4*max(len(payload), len(r.buffer)))
-			if err := r.charge.setBytes(capacity); err != nil {
-				return nil, err
-			}
+			r.waitForMemory(capacity, size)
 			payload = append(make([]byte, 0, capacity), payload...)
 		}
 		free := payload[len(payload):cap(payload)]
@@ -198,6 +196,22 @@ func (r *frameReader) readBytes(size int) ([]byte, error) {
 		}
 	}
 	return payload, nil
+}
+
+// waitForMemory returns once capacity bytes of a frame are reserved, or the connection is closed. The sender is not late meanwhile.
+func (r *frameReader) waitForMemory(capacity, frameBytes int) {
+	if r.charge.reserve(capacity, frameBytes) {
+		return
+	}
+	if r.timer != nil {
+		r.timer.Stop()
+		defer func() { r.timer = r.startTimer() }()
+	}
+	for !r.charge.reserve(capacity, frameBytes) {
+		if time.Sleep(budgetRetryInterval); r.handleProgress != nil {
+			r.handleProgress()
+		}
+	}
 }
 
 // recordProgress takes the length of an incomplete payload before and after a read.

@@ -31,9 +31,10 @@ type polledConn struct {
 	inboxBytes  int
 	isAtEnd     bool // the inbox ends with an error
 	isStarted   bool
-	hasProgress bool // a part of a frame has arrived since the last deliverInput
-	mayDeliver  bool // isReceiving as of the last Poller.Wait
-	isPending   bool // in poller.pending
+	hasProgress bool          // a part of a frame has arrived since the last deliverInput
+	mayDeliver  bool          // isReceiving as of the last Poller.Wait
+	resumeAt    time.Duration // 0 unless the current frame waits for its Budget
+	isPending   bool          // in poller.pending
 
 	mutex       sync.Mutex
 	output      *[]byte // encoded frames, or nil
@@ -92,7 +93,7 @@ func (p *polledConn) sendLocked(message Message) error {
 		return c.fail(err)
 	}
 	*p.output = output
-	c.output.setQueuedBytes(len(output) - p.writtenEnd)
+	c.output.queued.setBytes(len(output) - p.writtenEnd)
 	c.options.Counters.FramesSent.Add(1)
 	if c.outgoing == nil {
 		p.dueEnd = len(output)
@@ -168,7 +169,7 @@ func (p *polledConn) writeOutputLocked() (due time.Duration, isDone bool) {
 		return never, true
 	}
 	p.dropWrittenLocked()
-	c.output.setQueuedBytes(p.getQueuedBytesLocked())
+	c.output.queued.setBytes(p.getQueuedBytesLocked())
 	isDone = isWritable && p.output == nil
 	if isDone && p.isClosing {
 		c.Close()
@@ -255,7 +256,11 @@ func (p *polledConn) receiveInput(scratch []byte) {
 func (p *polledConn) readInput(scratch []byte, isDelivering bool) (isDrained bool) {
 	p.socket.readBudget = maxReadBytesPerEvent
 	readBytes, earlierBytes := 0, len(p.splitter.partial)
-	for !p.isAtEnd {
+	for p.resumeAt = 0; !p.isAtEnd; {
+		if !p.splitter.reserveInput(p.conn.reader.charge, len(scratch)) {
+			p.resumeAt, p.hasProgress = getMonotonicTime()+budgetRetryInterval, true // the sender must not take the wait for a failure
+			return true
+		}
 		count, err := p.conn.stream.Read(scratch)
 		readBytes += count
 		p.splitInput(scratch[:count], isDelivering)
@@ -290,14 +295,11 @@ func (p *polledConn) splitInput(data []byte, isDelivering bool) {
 			p.inbox[len(p.inbox)-1].takeOwnership()
 		}
 	}
-	if err := p.conn.reader.charge.setBytes(cap(p.splitter.partial)); err != nil {
-		p.splitter.partial = nil
-		p.addToInbox(splitFrame{}, err)
-	}
 }
 
 func (p *polledConn) addToInbox(frame splitFrame, err error) {
 	p.stopFrameTimer()
+	p.conn.reader.charge.release()
 	element := receivedFrame{splitFrame: frame, err: err}
 	if line := p.conn.incomingLine; line != nil {
 		element.due = line.drawDueTime(len(frame.payload))
@@ -311,6 +313,17 @@ func (p *polledConn) stopFrameTimer() {
 		p.frameTimer.Stop()
 		p.frameTimer = nil
 	}
+}
+
+// resumeInput tries again to read a frame that waits for its Budget. TLS may have buffered input, which epoll does not report.
+func (p *polledConn) resumeInput(scratch []byte) {
+	if p.resumeAt != 0 && p.hasInboxRoom() && getMonotonicTime()+timerSlack >= p.resumeAt {
+		p.readInput(scratch, true)
+	}
+}
+
+func (p *polledConn) hasInboxRoom() bool {
+	return p.inboxBytes < maxDelayedBytes && (p.mayDeliver || len(p.inbox) == 0)
 }
 
 // deliverInput calls the handlers of frames and of progress.
@@ -356,6 +369,8 @@ func (p *polledConn) getDeliveryTime() time.Duration {
 	switch line := p.conn.incomingLine; {
 	case p.hasProgress:
 		return 0
+	case len(p.inbox) == 0 && p.resumeAt != 0:
+		return p.resumeAt
 	case len(p.inbox) == 0 || !p.mayDeliver:
 		return never
 	case line == nil:
@@ -365,9 +380,9 @@ func (p *polledConn) getDeliveryTime() time.Duration {
 	}
 }
 
-// updateWatch stops reading while the inbox is full, as a full receive window would.
+// updateWatch stops reading while the inbox or the Budget is full, as a full receive window would.
 func (p *polledConn) updateWatch() {
-	isReading := p.isStarted && !p.isAtEnd && p.inboxBytes < maxDelayedBytes && (p.mayDeliver || len(p.inbox) == 0)
+	isReading := p.isStarted && !p.isAtEnd && p.resumeAt == 0 && p.hasInboxRoom()
 	if !isReading {
 		p.stopFrameTimer()
 	}

@@ -291,13 +291,14 @@ func (p *Poller) Poll() bool {
 func (p *Poller) deliver(events []unix.EpollEvent) {
 	p.hasBacklog = len(events) == len(p.events)
 	for _, conn := range p.pending {
+		conn.resumeInput(p.readBuffer)
 		conn.deliverInput()
 	}
 	readable := p.findReadable(events)
 	for _, conn := range readable {
 		conn.receiveInput(p.readBuffer)
 		p.hasBacklog = p.hasBacklog || conn.hasBacklog
-		if len(conn.inbox) > 0 {
+		if len(conn.inbox) > 0 || conn.resumeAt != 0 {
 			p.addPending(conn)
 		}
 	}

@@ -1,6 +1,10 @@
 package transport
 
-import "github.com/dalmoor-freight/qgraph/internal/base/buffer"
+import (
+	"encoding/binary"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
+)
 
 // frameSplitter splits a stream into payloads like a frameReader, for a caller that must not block
 // and passes in the bytes as they arrive.
@@ -54,13 +58,30 @@ func (s *frameSplitter) cutFrame(data []byte, maxBytes int) (frame splitFrame, r
 	return frame, data, verifyChecksum(frame.owned, frame.payload)
 }
 
+// chooseCapacity returns that of partial once it has needed bytes of a frame of length.
+func (s *frameSplitter) chooseCapacity(length, needed int) int {
+	if needed <= cap(s.partial) {
+		return cap(s.partial)
+	}
+	return min(length, max(needed, min(4*needed, maxReadBufferBytes), 4*cap(s.partial)))
+}
+
+// reserveInput reports whether charge has room for inputBytes more of the current frame.
+func (s *frameSplitter) reserveInput(charge frameCharge, inputBytes int) bool {
+	if len(s.partial) < UnchargedBytes {
+		return true
+	}
+	length := frameHeaderBytes + int(binary.LittleEndian.Uint32(s.partial))
+	return charge.reserve(s.chooseCapacity(length, min(length, len(s.partial)+inputBytes)), length)
+}
+
 // extendTo moves bytes from data until partial has length of them, and returns the rest. It allocates
 // at most a small multiple of the bytes that have arrived, whatever size the header claimed.
 func (s *frameSplitter) extendTo(length int, data []byte) []byte {
 	count := min(max(length-len(s.partial), 0), len(data))
 	if needed := len(s.partial) + count; needed > cap(s.partial) {
 		previous := s.partial
-		s.partial = append(buffer.Get(min(length, 4*needed)), previous...)
+		s.partial = append(buffer.Get(s.chooseCapacity(length, needed)), previous...)
 		buffer.Put(previous)
 	}
 	s.partial = append(s.partial, data[:count]...)
