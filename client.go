@@ -64,7 +64,8 @@ type Client struct {
 }
 
 // Connect returns a Client once a server has accepted it. It fails with ErrUnavailable if none of
-// config.Addresses does, and with ErrInvalid if they lead to different clusters. ctx bounds only this call.
+// config.Addresses does, and with ErrInvalid if they lead to unrelated clusters, unlike a primary and its standby.
+// ctx bounds only this call.
 func Connect(ctx context.Context, config Config) (*Client, error) {
 	if config.MaxQueueDelay < 0 {
 		return nil, fmt.Errorf("%w: MaxQueueDelay is %v, expected 0, a positive duration or UnlimitedQueueDelay", ErrInvalid, config.MaxQueueDelay)

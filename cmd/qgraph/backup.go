@@ -84,11 +84,11 @@ func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "backup {FILE | --continuous ARCHIVE}",
 		Short: "Write a consistent backup of a running cluster",
-		Long: "Write all objects, counters, idempotency keys, indexes, functions, consumers, roles, revocations and the change feed's retention\n" +
+		Long: "Write all objects, counters, idempotency keys, indexes, schemas, functions, consumers, roles, revocations and the change feed's retention\n" +
 			"to FILE, or to standard output if FILE is -. The backup has every commit that was acknowledged before it began, and no part\n" +
 			"of a transaction. Writes are not held back. FILE is replaced only once the backup is complete.\n\n" +
 			"With --continuous, keep writing full backups and every commit to ARCHIVE until interrupted. `restore` and `export` can\n" +
-			"then read any second of it. " + archiveHelp,
+			"then read its state as of a cursor, or of a time at which every shard was available.\n" + archiveHelp,
 		Example: "  qgraph backup fleet.backup\n  qgraph backup --continuous s3://backups/fleet --encrypt-to age1...",
 		Args:    cobra.ExactArgs(1),
 	}

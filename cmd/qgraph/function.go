@@ -42,7 +42,8 @@ func newFunctionDeployCommand(connection *connectionFlags) *cobra.Command {
 		Use:   "deploy DIR",
 		Short: "Build a Go package, and install the functions that it registers",
 		Long: "Build the Go package in DIR with the go command, and install the functions that it registers. They replace\n" +
-			"those with the same names. Every call that starts after this command has succeeded runs the new version.",
+			"those with the same names. Every call that starts after this command has succeeded runs the new version,\n" +
+			"except on a server that the command names as not answering.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			module, err := functionbuild.Build(command.Context(), arguments[0])
