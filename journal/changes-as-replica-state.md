@@ -51,7 +51,8 @@ needs an emptied server, as in the last row. Otherwise the shard tolerates one f
 The size rule is now a lower bound: a time expires only if the segments entirely after it reach the limit. A wide segment therefore costs space, not cursors. The logs above had 1,037 to 1,055 MiB
 under a limit of 1,024, against 1,011 to 1,022 before. Copies are sorted into 16 segments per write, which bounds that excess.
 
-Nothing expires while the metadata's shard has no quorum, or before the cluster has version 3. A server cannot tell that outage from a partition in which the limit is raised, so it must choose between space and changes.
+A server cannot tell an outage of the metadata's shard from a partition in which the limit is raised, so it must choose between space and changes. It keeps the changes
+[until its disk is nearly full](change-logs-filled-healthy-disks.md). The same applies before the cluster has version 3.
 
 ## What else was wrong
 
@@ -60,7 +61,7 @@ Nothing expires while the metadata's shard has no quorum, or before the cluster 
 - **My first version could stop a shard.** If no replica had some changes, an install waited for every server that might, also for an unrelated one that was down. That probably caused one failure in CI, and the simulator reproduced it. It now waits only for replicas
   (`TestChangesThatNoReplicaHasBlockNoRestart`).
 - **Time markers are changes too,** so their expiry ended the cursor of a reader that had missed nothing. A shard now keeps the time of its last change of an application's key, and a cursor after that never expires.
-  If applications commit again, a cursor that is older than `--max-age` can still expire for a marker alone. An exact fix needs a second time in every position, which the stored logs lack; it was not attempted.
+  If applications commit again, a cursor that is older than `--max-age` can still expire for a marker alone. An exact fix needs a second time in every position, which the stored logs lack; it was not attempted. `TestExpiredTimeMarkerEndsNoCursor` is expected to fail.
 
 ## Checks
 

@@ -33,5 +33,16 @@ each receive, so they spend most of the time in waits of 200 ms for the drained 
 ## Small pages, and changes that move between leaders
 
 The budgets follow the recent chunks, so a leader whose changes begin only now gets the equal part: 256 bytes of a page of 2 KiB, with eight leaders.
-`TestFeedReadsWithSmallPagesEndWithinTheLivenessTimeout` is expected to fail. It reads 1,200 transactions whose shard changes after every fourth, with a network latency of 30 ms.
+`TestFeedReadsWithSmallPagesEndWithinTheLivenessTimeout` reads 1,200 transactions whose shard changes after every fourth, with a network latency of 30 ms.
 That took 45 to 77 s in nine seeds, and 22 to 23 s with all transactions on one shard. The test used to search the variants of a seed, which any change of the schedule made slow.
+
+Each response tells when its leader's next change is, so the leaders that come next are known. After a small chunk, they now get a whole page each.
+
+| a whole page for | after a chunk below | seconds (22.4 on one shard) |
+|---|---|--:|
+| the leader that ended the chunk | 3/4 of the budget | 36.9 |
+| the next three leaders | 1/2 | 34.5 |
+| **the next three leaders** | **3/4** | **22.6** |
+
+One leader is not enough, because a fetch then ends after one run of four transactions. The cost is up to three more pages per fetch, which may be discarded. Five real servers with an evenly spread
+backlog read 4,517, 4,897 and 4,375 transactions a second before, and 4,228, 4,501 and 4,412 after, alternately on four cores of a busy machine.

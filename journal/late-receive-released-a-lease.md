@@ -6,5 +6,5 @@
 - **Cause.** The first copy of the receive arrived late, and was answered with the same lease. Its server saw that the client had left, and released the lease by its receipt.
 - **Fix.** A release with a receipt ends only a lease that was sent once. That alone left 19 of 240 rounds wrong in a test of the fix, with a backlog: the second copy cancelled
   the first, whose empty page was then taken for a lease. A server now releases only the lease that the abandoned page names.
-- **Cost.** If a lease was sent twice, and its worker then abandons the receive or, in TypeScript, its handler fails, the others wait until that lease expires.
+- **Cost.** If a lease was sent twice, and its worker then abandons the receive or, in TypeScript, its handler fails, the others wait until that lease expires. `TestWorkerThatStopsDuringARepeatedReceiveDelaysNoOther` is expected to fail.
 - **Test.** `TestReleaseByReceiptEndsOnlyALeaseThatWasSentOnce`, `TestAbandonedReceiveReleasesOnlyItsOwnLease`.

@@ -14,3 +14,5 @@
 - **Test.** `TestElectionWaitsForTheSlowDiskThatItsQuorumNeeds`, 40 seeds of both outages.
 - **Still open.** `TestElectionSucceedsWhenItsQuorumNeedsASlowDisk` has the simulator's small limits, so the slow server also needs a copy of each shard. Both traced failures elected a leader within 6 s, and then waited
   about 30 s for those copies. A receiver writes one batch at a time.
+- **Considered, not built.** Keeping the entries that a needed voter lacks: when they are dropped, the other voters are alive and it is not needed yet. Keeping them for every voter would let one slow disk slow
+  all writes. Keeping 256 KiB per shard: that is 256 MiB with the default shards, whatever `--memory` is.
