@@ -10,6 +10,7 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // Every server is a replica of every commit here, so it holds those of all coordinators.
@@ -98,4 +99,40 @@ func TestOccasionalCommitsDoNotStarveAnOversizedOne(t *testing.T) {
 	if t.Log(latencies); len(latencies) < oversizedCount || slices.Max(latencies) > maxLatency {
 		t.Errorf("the oversized commits took %v, expected %d within %v each", latencies, oversizedCount, maxLatency)
 	}
+}
+
+func TestOversizedCommitsThatArriveTogetherTakeTurns(t *testing.T) {
+	t.Parallel()
+	const objectCount, objectBytes, maxBytes = 12, 500_000, 14<<20 + 12*500_000
+	s := newSimulation(1, nil)
+	s.config = config{
+		serverCount: 5, faultTolerance: 2, shardCount: 16, limits: node.DefaultLimits(336 << 20), segmentBytes: 1 << 20, latencySpread: 1,
+		networkLatency: 5 * time.Millisecond, clientLatency: dataCenterHop, diskLatency: 20 * time.Millisecond, flushDelay: dataCenterHop / 20,
+	}
+	t.Cleanup(s.stopTasks)
+	s.startCluster()
+	s.runFor(time.Second)
+	value, finishedCount, peakBytes := make([]byte, objectBytes), 0, 0
+	for number := range s.servers {
+		c, keys := s.addClient(0), listNumberedKeys(fmt.Sprint(number, "/"), objectCount)
+		c.sessionServers = s.servers[number:][:1]
+		c.startTask(func(running *task) {
+			if err := c.engine.Run(running, txn.Options{}, applyToKeys(keys, func(tx *txn.Tx, key string) error { return tx.Put(key, value) })); err != nil {
+				t.Errorf("client %d: %v", number, err)
+			}
+			finishedCount++
+		})
+	}
+	for deadline := s.now + 20*time.Second; finishedCount < len(s.servers) && s.now < deadline; s.runFor(time.Millisecond) {
+		totalBytes := 0
+		for _, v := range s.servers {
+			totalBytes += int(getGauge(v, "large_commit_bytes"))
+		}
+		peakBytes = max(peakBytes, totalBytes)
+	}
+	var violation error
+	if peakBytes > maxBytes {
+		violation = fmt.Errorf("commits of %d bytes were in progress, expected at most %d", peakBytes, maxBytes)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
