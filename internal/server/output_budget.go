@@ -28,6 +28,12 @@ func (b *outputBudget) weighBacklog(queuedBytes int) int {
 	return min(queuedBytes*unlimitedFreeBytes/min(freeBytes, unlimitedFreeBytes), math.MaxInt32)
 }
 
+// hasRoomForSmallResult lets a client that only has many small results in one batch pass the backlogs of others.
+func (b *outputBudget) hasRoomForSmallResult(queuedBytes int) bool {
+	const minClientCount = 64
+	return queuedBytes < min(b.limitBytes/minClientCount, maxSmallReadQueueBytes) && !b.isFull() || b.weighBacklog(queuedBytes) < maxSmallReadQueueBytes
+}
+
 func (b *outputBudget) isFull() bool { return b.GetUsedBytes() >= b.limitBytes }
 
 // outputProgress is a session's last observed write while the outputBudget was full.

@@ -67,6 +67,26 @@ func TestSlowReadersShareOneOutputBudget(t *testing.T) {
 	})
 }
 
+func TestSlowReadersOfVeryLargeResultsLeaveRoomForOthers(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		i := newOutputInstance(256 << 20)
+		for range 3 {
+			slow, _ := addPipeSession(t, i)
+			answerRead(t, slow, 24<<20)
+		}
+		large, _ := addPipeSession(t, i)
+		if !answerRead(t, large, resultBytes) {
+			t.Error("the first result of another client was deferred")
+		}
+		small, _ := addPipeSession(t, i)
+		for index := range 100 {
+			if !answerRead(t, small, 4<<10) {
+				t.Fatalf("small result %d of another client was deferred", index)
+			}
+		}
+	})
+}
+
 func TestFullOutputBudgetEvictsOnlyStalledClients(t *testing.T) {
 	bubble.Run(t, func(t *testing.T) {
 		i := newOutputInstance(256 << 20)

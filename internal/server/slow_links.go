@@ -83,7 +83,7 @@ func (s *session) deferLargeReads(responses []*wire.Response, getQueuedBytes fun
 			s.server.output.evictStalledClients(s.instance)
 		}
 		switch {
-		case backlogBytes < maxReadQueueBytes, size <= smallReadBytes && backlogBytes < maxSmallReadQueueBytes:
+		case backlogBytes < maxReadQueueBytes, size <= smallReadBytes && s.server.output.hasRoomForSmallResult(queuedBytes):
 			queuedBytes, s.deferredReadCount = queuedBytes+size, 0
 		case s.readCreditBytes > 0 && backlogBytes < maxSharedQueueBytes:
 			queuedBytes, s.deferredReadCount, s.readCreditBytes = queuedBytes+size, 0, s.readCreditBytes-size

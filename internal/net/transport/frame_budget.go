@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -57,6 +58,7 @@ func (b *byteCounter) removeOverLimit(c *charge) {
 // charge is one connection's part of a byteCounter. A nil charge has no limit.
 type charge struct {
 	counter   *byteCounter
+	maxBytes  int64        // more is not counted
 	byteCount atomic.Int64 // changed only under mutex
 
 	mutex                 sync.Mutex
@@ -65,8 +67,11 @@ type charge struct {
 
 // setBytes records what the connection holds. It returns false, and changes nothing, if an increase has no room.
 func (c *charge) setBytes(heldBytes int) bool {
-	byteCount := int64(max(heldBytes-UnchargedBytes, 0))
-	if c == nil || byteCount == c.byteCount.Load() {
+	if c == nil {
+		return true
+	}
+	byteCount := min(int64(max(heldBytes-UnchargedBytes, 0)), c.maxBytes)
+	if byteCount == c.byteCount.Load() {
 		return true
 	}
 	c.mutex.Lock()
@@ -101,7 +106,9 @@ func (c *charge) close() {
 type frameCharge struct{ large, medium *charge }
 
 func (b *Budget) newCharge(isClosed bool) frameCharge {
-	return frameCharge{&charge{counter: &b.large, isClosed: isClosed}, &charge{counter: &b.medium, isClosed: isClosed}}
+	return frameCharge{
+		&charge{counter: &b.large, maxBytes: math.MaxInt64, isClosed: isClosed}, &charge{counter: &b.medium, maxBytes: math.MaxInt64, isClosed: isClosed},
+	}
 }
 
 // reserve reports whether the connection may hold capacity bytes of a frame of frameBytes.
