@@ -78,6 +78,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [What the slowest percent waits for](tail-latency.md)
 - [Where a commit spends its time on five servers](where-a-commit-spends-its-time.md)
 - [Connections between servers](transport.md)
+- [Reference edits after a put were quadratic](edits-after-a-put-were-quadratic.md)
 
 ## Reads, views and caches
 
@@ -95,7 +96,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [A traversal with 500,000 labels occupied its server](traversal-with-many-labels.md)
 - [One validation could hold gigabytes of contents](validation-pins-contents.md)
 - [Wide views beside busy writers](views.md)
-- [A read with a stale hint fails with the hinted shard (open)](read-with-a-stale-hint-fails.md)
+- [A read with a stale hint failed with the hinted shard](read-with-a-stale-hint-fails.md)
 
 ## Hot objects and locks
 
@@ -165,7 +166,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [The first requests of an overload are refused only at their deadline](warm-up-admits-a-backlog.md)
 - [Large commits for a lost shard got healthy shards refused](parked-commits-fill-the-byte-budget.md)
 - [One slow server limited a client's transactions on all servers](slow-server-limits-all-transactions.md)
-- [A view fails as unavailable long after the outage limit (open)](view-outlasts-the-outage-limit.md)
+- [A view failed as unavailable long after the outage limit](view-outlasts-the-outage-limit.md)
 - [One server's death under 20,000 watchers failed writes](dial-storm-after-a-server-dies.md)
 
 ## Functions and calls
@@ -283,9 +284,10 @@ Each file records one decision or one bug: the problem, the options with their n
 - [A server with a stale layout expired retained changes](stale-layout-expired-changes.md)
 - [A continuous backup downloaded unchanged modules after each interruption](unchanged-modules-downloaded-again.md)
 - [A consumer acknowledged a transaction inside a torn line](consumer-file-torn-line.md)
-- [A backlog of copied changes is read slowly (open)](copied-changes-are-read-slowly.md)
+- [A backlog of copied changes was read slowly](copied-changes-are-read-slowly.md)
 - [The Kafka example reordered a key's changes after a refusal](kafka-example-reordered.md)
 - [Skipping a failing batch dropped the backlog of other partitions](skipping-a-batch-dropped-a-backlog.md)
+- [Without the metadata's shard, change logs filled healthy disks](change-logs-filled-healthy-disks.md)
 
 ## Backup and restore
 
@@ -379,6 +381,8 @@ Each file records one decision or one bug: the problem, the options with their n
 - [A change of metadata that had been applied was reported as refused](applied-change-was-reported-as-refused.md)
 - [Two more applied changes of metadata were reported as refused](applied-change-was-reported-as-denied.md)
 - [A standby of version 3 stops at a unique index with a Cherokee condition (open)](primary-upgraded-before-its-standby.md)
+- [Commands reported success across an unplanned promotion](commands-across-an-unplanned-promotion.md)
+- [Two legal writes stopped a standby for good](merged-writes-stopped-a-standby.md)
 
 ## Import and export
 
@@ -419,9 +423,10 @@ Each file records one decision or one bug: the problem, the options with their n
 - [Elections without a fault](stable-leadership.md)
 - [A stale route kept a restarted server from rejoining](stale-route-blocked-rejoining.md)
 - [Clients were stranded](stranded-clients.md)
-- [A follower whose disk hangs counts as working (open)](hung-disk-counts-as-working.md)
-- [A server that cannot send reports its isolation late (open)](late-report-of-isolation.md)
+- [A follower whose disk hung counted as working](hung-disk-counts-as-working.md)
+- [A server that could not send reported its isolation late](late-report-of-isolation.md)
 - [Servers whose hosts take half of their CPU](starvation-by-the-host.md)
+- [A starved server kept its sessions while all others were on probation](starved-server-kept-its-sessions.md)
 
 ## Damage and lost servers
 
@@ -448,6 +453,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [An emptied voter counted as intact after a stale leader had refilled it](refilled-learner.md)
 - [The runbook's repair of damaged objects undid a legitimate write](repair-procedure.md)
 - [A truncated table ended its server](truncated-table.md)
+- [The survivor of two clones was ready before it voted again](surviving-clone-was-ready-too-early.md)
 
 ## Placement, zones and growth
 
@@ -483,6 +489,8 @@ Each file records one decision or one bug: the problem, the options with their n
 - [The write-ahead log](write-ahead-log.md)
 - [A write-back cache, or plain Pebble](write-back-cache.md)
 - [Replays, calls and readers exceed `--memory` (open)](memory-outside-the-budgets.md)
+- [A replay took up to 20 times `--memory`](replay-exceeded-the-memory-limit.md)
+- [Unchosen entries and snapshots had limits that ignored `--memory`](unchosen-entries-and-snapshots-ignored-memory.md)
 
 ## Upgrades and formats
 
@@ -531,7 +539,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [Every page of the board held the administrator's token](board-page-held-the-admin-token.md)
 - [A call's refusal showed a value that its caller may not read](call-refusal-showed-a-value.md)
 - [Deleted values stayed in the registry of indexes](deleted-values-in-the-registry.md)
-- [One expired certificate stops replacements and drains (open)](expired-certificate-stops-the-controller.md)
+- [One expired certificate stopped replacements and drains](expired-certificate-stops-the-controller.md)
 - [Pebble's manifests kept erased keys](manifest-kept-erased-keys.md)
 - [With only a read right, Python could not call a function](python-reader-could-not-call.md)
 - [Two elements of an array met one range right](range-met-by-two-elements.md)
@@ -633,6 +641,8 @@ Each file records one decision or one bug: the problem, the options with their n
 - [A Python watch ended with two of five servers paused](python-watch-failed-with-two-paused-servers.md)
 - [After a failed reload, HAProxy refused every write](haproxy-failed-reload-refused-writes.md)
 - [The check of a function's result ran application code](result-check-ran-getters.md)
+- [The board misled its user in an outage](board-in-an-outage.md)
+- [`status` misjudged splits, lost disks and recoveries](status-misjudged-outages.md)
 
 ## Tests and CI
 
