@@ -46,6 +46,8 @@ const (
 	firstKnowsOnePeer
 	forgetWithoutFirst
 	sealAmongPeers
+	forgetWithoutCoordinator
+	commitOthersFirst
 )
 
 // sessionServerMutations are the mutations that need Model.SessionServerShards.
@@ -55,7 +57,7 @@ const sessionServerMutations = sessionServerPreparesAll | prepareSessionServerSh
 const retentionMutations = concludeFromAnyExpired | dropUnacknowledged | concludeAfterRetention |
 	unloggedRetention | resolveAfterAcknowledging | concludeFromAllPrepared
 
-const wideMutations = firstKnowsOnePeer | forgetWithoutFirst | sealAmongPeers
+const wideMutations = firstKnowsOnePeer | forgetWithoutFirst | sealAmongPeers | forgetWithoutCoordinator | commitOthersFirst
 
 // Mutant is a mutation with a number of runs and a property that expose it.
 type Mutant struct {
@@ -109,4 +111,6 @@ var mutants = []Mutant{
 	{"first-knows-one-peer", firstKnowsOnePeer, 1, "atomicity", "the first participant of a wide attempt has a short list too"},
 	{"forget-without-first", forgetWithoutFirst, 1, "atomicity", "a participant of a wide attempt drops its record before the first has decided"},
 	{"seal-among-peers", sealAmongPeers, 1, "atomicity", "a participant of a wide attempt seals and commits with the first alone"},
+	{"forget-without-coordinator", forgetWithoutCoordinator, 1, "dead-shard", "a participant of a wide attempt drops an outcome that the coordinator does not know"},
+	{"commit-others-first", commitOthersFirst, 1, "dead-shard", "recovery commits a participant of a wide attempt before the first"},
 }

@@ -85,13 +85,15 @@ func (m *Model) checkRelease(s *State) string {
 }
 
 // checkDeadShard: if any one shard dies now and for good, a live coordinator gets the locks on the
-// other shards released, unless it is sealed out. In a wide attempt, each shard that recovery has sealed may stay locked.
+// other shards released, unless it is sealed out. A wide attempt has this property for the retention period.
 func (m *Model) checkDeadShard(s *State) string {
+	if s.HasOutlastedRetention {
+		return ""
+	}
 	for dead := range m.Shards {
 		for i := range m.Shards {
 			r := s.Shards[i].Chosen
-			if i == dead || !r.holdsLocks() || m.isSealedOut(s, int(r.Run), dead) ||
-				m.IsWide && r.Status == sealed && s.Runs[r.Run].Decision == 0 {
+			if i == dead || !r.holdsLocks() || m.isSealedOut(s, int(r.Run), dead) {
 				continue
 			}
 			if m.canProgress(s, dead) {
@@ -143,6 +145,9 @@ func (m *Model) computeRank(s *State) int {
 	for run := range m.Participants {
 		rank -= int(s.Runs[run].Forwards)
 		if s.Runs[run].RevokeSent {
+			rank++
+		}
+		if s.Runs[run].Decision != 0 {
 			rank++
 		}
 	}

@@ -272,7 +272,11 @@ func (m *Model) forgetRecord(s *State, i, _ int) bool {
 	if isCommit && m.mustRetain(s, i) {
 		return false
 	}
-	return m.appendEntry(sh, entryForget, 0)
+	if !m.appendEntry(sh, entryForget, 0) {
+		return false
+	}
+	s.HasOutlastedRetention = s.HasOutlastedRetention || m.needsConfirmation(s, i)
+	return true
 }
 
 // isBelowWatermarks reports whether the run's vote has a chosen decision at every participant that shard knows.

@@ -12,7 +12,7 @@ type key struct {
 	shards [maxShards]uint16 // indexes into search.shards
 	runs   [maxRuns]uint8
 
-	acknowledged bool
+	acknowledged, hasOutlastedRetention bool
 }
 
 // Result is the result of one search. With no Violation and Exhaustive set, the properties hold.
@@ -65,7 +65,7 @@ func (sr *search) addState(s *State, parent int) {
 }
 
 func (sr *search) encodeState(s *State) key {
-	k := key{acknowledged: s.Acknowledged}
+	k := key{acknowledged: s.Acknowledged, hasOutlastedRetention: s.HasOutlastedRetention}
 	for i := range sr.model.Shards {
 		id, ok := sr.shardIDs[s.Shards[i]]
 		if !ok {
@@ -98,7 +98,7 @@ func (sr *search) encodeState(s *State) key {
 }
 
 func (sr *search) decodeState(k key) State {
-	s := State{Acknowledged: k.acknowledged}
+	s := State{Acknowledged: k.acknowledged, HasOutlastedRetention: k.hasOutlastedRetention}
 	for i := range sr.model.Shards {
 		s.Shards[i] = sr.shards[k.shards[i]]
 	}

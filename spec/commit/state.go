@@ -17,11 +17,13 @@ type State struct {
 	Runs   [maxRuns]Run
 
 	Acknowledged bool // the client has learned the outcome and told the first participant
+	// HasOutlastedRetention is set once a shard has dropped a record that it retained for the coordinator; see wide.go.
+	HasOutlastedRetention bool
 }
 
 // Run is one coordinator run.
 type Run struct {
-	Decision   Outcome // taken from vote replies; recovery's outcome is derived from Shard.Answers
+	Decision   Outcome // the coordinator's; recovery's outcome is derived from Shard.Answers
 	RevokeSent bool
 	Applied    Outcome // history variable: every outcome that a shard applied to a vote of this run
 

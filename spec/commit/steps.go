@@ -44,8 +44,9 @@ func (m *Model) visitSteps(s *State, visit func(Step, *State)) {
 		st.try("coordinator announces abort", m.announceAbort, none, run)
 		st.try("coordinator times out, sends Revoke", m.sendRevoke, none, run)
 		v := m.evaluateNetwork(s, run)
-		decides := s.Runs[run].Decision | m.listDecides(v)
+		st.try("coordinator learns the outcome", m.concludeFrom(m.listAnswers(s)), none, run)
 		for _, i := range participants {
+			decides := s.Runs[run].Decision | m.listDecides(v)&^m.listDelayedDecides(s, i, run)
 			st.try("votes", m.acceptPrepare, i, run)
 			st.try("refuses Prepare", m.refusePrepare, i, run)
 			st.try("queues Prepare", m.queuePrepare, i, run)
@@ -107,6 +108,7 @@ func (m *Model) visitFairSteps(s *State, dead int, visit func(Step, *State)) {
 		if dead != none {
 			st.try("coordinator gets the forward, sends Prepares", m.sendRemainingPrepares, none, run)
 			st.try("coordinator times out, sends Revoke", m.sendRevoke, none, run)
+			st.try("coordinator learns the outcome", m.concludeFrom(answers), none, run)
 		}
 		for _, i := range participants {
 			if i == dead {

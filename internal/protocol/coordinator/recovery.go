@@ -80,7 +80,7 @@ func (t *Table) sendDecisionRequests(r *row) {
 	t.setTimer(r, interval/2)
 	for i := range r.participants {
 		p := &r.participants[i]
-		if !p.isPending || p.server != 0 && p.epoch == t.routes.GetEpoch(p.shard) && t.process.Now-p.sentAt < interval {
+		if !p.isPending || r.awaitsRetainingShard(p) || p.server != 0 && p.epoch == t.routes.GetEpoch(p.shard) && t.process.Now-p.sentAt < interval {
 			continue
 		}
 		t.sendDecisionRequest(r, p)
@@ -132,6 +132,8 @@ func (t *Table) handleAnswer(r *row, answer *wire.Answer) {
 		p.isPending = false
 		if r.pendingCount--; r.pendingCount == 0 {
 			t.remove(r)
+		} else if r.isRetainingFirst && p.shard == r.retainingShard {
+			t.sendDecisionRequests(r)
 		}
 	case r.phase != phaseRequestingDecision || isDecideLogged:
 	case r.role == roleResolver:
@@ -143,6 +145,8 @@ func (t *Table) handleAnswer(r *row, answer *wire.Answer) {
 
 func (t *Table) handleRecoveryAnswer(r *row, p *participantState, answer *wire.Answer) {
 	switch {
+	case answer.State == wire.AttemptState_ATTEMPT_STATE_EXPIRED && r.role == roleCoordinator && r.isWide:
+		t.skipExpiredParticipant(r, p)
 	case answer.State == wire.AttemptState_ATTEMPT_STATE_EXPIRED:
 		// Expired never becomes a Decide (S6). Each participant that still has a vote finds out itself.
 		if r.role == roleRecoverer {
@@ -180,6 +184,7 @@ func (t *Table) advanceRecovery(r *row, p *participantState) {
 	case r.isCommitted && !slices.ContainsFunc(r.participants, func(p participantState) bool { return p.voteIndex == 0 }):
 		t.commit(r)
 	case hasAllReached(wire.AttemptState_ATTEMPT_STATE_SEALED):
+		r.isRetainingFirst = r.isWide && r.role == roleRecoverer
 		t.commit(r)
 	case r.decisionRequestKind == wire.DecisionRequestKind_DECISION_REQUEST_KIND_PROBE && hasAllReached(wire.AttemptState_ATTEMPT_STATE_PREPARED):
 		t.startDecisionRequest(r, phaseRequestingDecision, wire.DecisionRequestKind_DECISION_REQUEST_KIND_SEAL)

@@ -65,6 +65,7 @@ type row struct {
 
 	isPreparedElsewhere bool // see CommitPrepared
 	isWide              bool // see wide_attempts.go
+	isRetainingFirst    bool // see awaitsRetainingShard
 	// isPartial is set if the row recovers a wide attempt for a shard that knows only two participants.
 	isPartial bool
 	// isCommitted is set once a participant has answered so. The row may still lack the indexes of votes.

@@ -49,3 +49,21 @@ func (t *Table) selectOwnClock(r *row, p *participantState) vclock.Clock {
 	t.clockPair = t.clockPair[:0].Append(retaining).Append(vclock.Entry{Shard: p.shard, Index: p.voteIndex})
 	return t.clockPair
 }
+
+// awaitsRetainingShard reports whether the Decide for p has to wait. Recovery commits the retaining shard first. The other
+// shards' records lack the indexes for its commit entry, so it could otherwise stay locked by any shard that fails later.
+func (r *row) awaitsRetainingShard(p *participantState) bool {
+	return r.isRetainingFirst && p.shard != r.retainingShard && r.findParticipant(r.retainingShard).isPending
+}
+
+// skipExpiredParticipant lets the coordinator r go on revoking the other participants. They do not ask p, so they would
+// not find out by themselves while the retaining shard is down.
+func (t *Table) skipExpiredParticipant(r *row, p *participantState) {
+	if p.isPending {
+		p.isPending = false
+		r.pendingCount--
+	}
+	if r.respond(&wire.Response{Failure: inDoubt}); r.pendingCount == 0 {
+		t.remove(r)
+	}
+}

@@ -35,13 +35,20 @@ func isDecide(decisionRequest *wire.DecisionRequest) bool {
 	return decisionRequest.Kind == wire.DecisionRequestKind_DECISION_REQUEST_KIND_COMMIT || decisionRequest.Kind == wire.DecisionRequestKind_DECISION_REQUEST_KIND_ABORT
 }
 
+// isFromCoordinator relies on the ID of a coordinator's row being its run.
+func isFromCoordinator(decisionRequest *wire.DecisionRequest) bool {
+	return decisionRequest.Id == decisionRequest.Run
+}
+
 // handleDecisionRequest processes Decide, Probe, Seal and Revoke. It appends according to the end of the
 // log, and answers once the attempt's last entry is chosen (S4). It does not keep decision request.
 func (d *decider) handleDecisionRequest(from uint32, decisionRequest *wire.DecisionRequest) {
 	id := getDecisionRequestID(decisionRequest)
 	var lastIndex uint64
+	isConfirmation := isDecide(decisionRequest) && isFromCoordinator(decisionRequest)
 	switch v := d.log.openVotes.get(id); {
 	case v != nil:
+		v.isConfirmed = v.isConfirmed || isConfirmation && v.Run == decisionRequest.Run
 		if d.deferDecisionRequest(from, decisionRequest, v) {
 			return
 		}
@@ -54,7 +61,9 @@ func (d *decider) handleDecisionRequest(from uint32, decisionRequest *wire.Decis
 	case d.log.findCallVote(id) != nil:
 		lastIndex = d.log.findCallVote(id).lastIndex
 	case d.log.hasRecord(id):
-		lastIndex = d.log.unchosenAborts.get(id)
+		if lastIndex = d.log.unchosenAborts.get(id); isConfirmation {
+			d.log.confirmOutcome(id)
+		}
 	case id.Time <= d.log.garbageCollector.loggedLowWatermark:
 		lastIndex = d.log.garbageCollector.lowWatermarkIndex // logs nothing: the record may have been forgotten (S6)
 	case decisionRequest.Kind == wire.DecisionRequestKind_DECISION_REQUEST_KIND_COMMIT:
@@ -111,6 +120,9 @@ func (d *decider) advanceVote(from uint32, decisionRequest *wire.DecisionRequest
 		d.log.logDecision(v, commitEntry, decision)
 		d.log.releaseLocks(v)
 		d.releaseDependents(v, decisionRequest.Clock, decisionRequest.CommitTime)
+		if v.isSealLogged && len(v.Participants) == int(v.WideParticipantCount) { // the other shards wait for this entry (S18)
+			d.replica.Expedite()
+		}
 	case wire.DecisionRequestKind_DECISION_REQUEST_KIND_ABORT:
 		d.logAbort(v, true)
 	case wire.DecisionRequestKind_DECISION_REQUEST_KIND_SEAL:

@@ -25,7 +25,7 @@ type entryAppender interface {
 type garbageCollector struct {
 	shard  *Shard
 	leader entryAppender
-	// unacknowledged has the commits that this shard must retain for their clients.
+	// unacknowledged has the outcomes that this shard must retain for their clients or, see vote.needsConfirmation, their coordinators.
 	unacknowledged attemptTable[bool]
 
 	loggedLowWatermark uint64        // at the end of the log
@@ -35,19 +35,17 @@ type garbageCollector struct {
 	hasJustCollected   bool          // the last pass was over memory
 }
 
-// newGarbageCollector presumes that no client has acknowledged a record, because acknowledgements are not logged.
+// newGarbageCollector presumes that nobody has acknowledged a record, because acknowledgements are not logged.
 func newGarbageCollector(s *Shard, leader entryAppender) garbageCollector {
 	f := garbageCollector{shard: s, leader: leader, loggedLowWatermark: s.lowWatermark}
 	f.forgetAt = s.executor.Process.Now + s.executor.Process.AddJitter(s.host.LowWatermarkLag/2)
-	for offset, id := range s.records.AllIDs() {
-		if r, _ := s.records.GetRecord(offset); r.IsRetaining {
-			f.awaitAcknowledgement(id)
-		}
+	for _, id := range s.records.AllIDs() {
+		f.awaitAcknowledgement(id)
 	}
 	return f
 }
 
-// awaitAcknowledgement makes the commit record of id move to storage, unless acknowledge is called first.
+// awaitAcknowledgement makes the record of id move to storage, unless acknowledge is called first.
 func (f *garbageCollector) awaitAcknowledgement(id wire.AttemptID) { f.unacknowledged.set(id, true) }
 
 func (f *garbageCollector) acknowledge(id wire.AttemptID) { f.unacknowledged.delete(id) }
@@ -92,9 +90,8 @@ func (f *garbageCollector) isResolved(r outcome.Record) bool {
 	return isResolved
 }
 
-// forgetRecords logs a low watermark below which records leave memory. A commit record moves to storage if
-// a participant may still need it, or if this shard must keep it for a client that has not
-// acknowledged it.
+// forgetRecords logs a low watermark below which records leave memory. A record moves to storage if
+// a participant may still need it, or if it is unacknowledged.
 func (f *garbageCollector) forgetRecords() {
 	now := f.shard.executor.Process.GetClusterTime()
 	entry := &wire.LowWatermark{LowWatermark: max(f.shard.lowWatermark, subtractTime(now, f.shard.host.LowWatermarkLag))}
@@ -109,7 +106,7 @@ func (f *garbageCollector) forgetRecords() {
 			continue
 		}
 		entry.RecordBytes = uint64(end)
-		if r.IsCommitted && (!isResolved || r.IsRetaining && f.unacknowledged.get(r.ID)) {
+		if !isResolved || f.unacknowledged.get(r.ID) {
 			entry.RetainedOffsets = append(entry.RetainedOffsets, uint64(offset))
 		}
 	}

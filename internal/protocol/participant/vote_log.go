@@ -50,6 +50,7 @@ type vote struct {
 	isDecideLogged   bool // a commit or abort entry follows, or the vote is its own decision
 	areLocksReleased bool
 	isAcknowledged   bool
+	isConfirmed      bool // the coordinator has sent a Decide, and so knows the outcome
 	isRecovering     bool
 	isReported       bool // the coordinator knows that others wait
 
@@ -65,6 +66,19 @@ type vote struct {
 
 func (v *vote) getAttemptID() wire.AttemptID {
 	return wire.AttemptID{Time: v.AttemptTime, Nonce: v.AttemptNonce}
+}
+
+// needsConfirmation reports whether the coordinator may need the record of v. The answer expired of a shard that knows only
+// some participants stands for either outcome, and the coordinator could then not release the other shards' locks (S18).
+func (v *vote) needsConfirmation() bool {
+	return int(v.WideParticipantCount) > len(v.Participants) && !v.isConfirmed
+}
+
+// confirmOutcome follows a Decide from the coordinator of id, which has no open vote.
+func (vl *voteLog) confirmOutcome(id wire.AttemptID) {
+	if r, found := vl.records.Find(id); found && !r.IsRetaining {
+		vl.garbageCollector.acknowledge(id)
+	}
 }
 
 func (vl *voteLog) openVote(v *vote, h *lockOwner, timeoutExtension time.Duration) {
@@ -116,7 +130,7 @@ func (vl *voteLog) closeVote(v *vote) {
 	vl.openVotes.delete(v.getAttemptID())
 	vl.closeCalls(v)
 	vl.removeVotedVersions(v)
-	if !v.isAcknowledged && !v.lockOwner.IsAborting && v.FindRetainingShard() == vl.number {
+	if !v.isAcknowledged && !v.lockOwner.IsAborting && v.FindRetainingShard() == vl.number || v.needsConfirmation() {
 		vl.garbageCollector.awaitAcknowledgement(v.getAttemptID())
 	}
 	if !v.areLocksReleased {

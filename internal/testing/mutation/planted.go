@@ -91,7 +91,7 @@ var Bugs = []Bug{
 	{"no_seal", "protocol/coordinator/recovery.go", "case hasAllReached(wire.AttemptState_ATTEMPT_STATE_SEALED):", "case hasAllReached(wire.AttemptState_ATTEMPT_STATE_PREPARED):"},
 	{"commit_after_revoke", "protocol/coordinator/coordinator.go", "r.phase != phasePreparing || !p.isPending", "r.phase == phaseDeciding || !p.isPending"},
 	{"forget_before_watermarks", "protocol/participant/garbage_collection.go", "isResolved := f.isResolved(r)", "isResolved := true"},
-	{"forget_unacknowledged", "protocol/participant/garbage_collection.go", "r.IsRetaining && f.unacknowledged.get(r.ID)", "false"},
+	{"forget_unacknowledged", "protocol/participant/garbage_collection.go", "f.unacknowledged.get(r.ID)", "false"},
 	{"cached_read_not_validated", "client/txn/access_set.go", "e.source == sourceCache || e.source == sourceServer", "e.source == sourceServer"},
 	{"rerun_while_in_doubt", "client/txn/requester.go", "response, err = r.engine.fetchOutcome(r.ctx, attempt)", "response = &wire.Response{}"},
 	{"commit_passes_outdated_schemas", "protocol/frontend/schemas.go", "return op.schemasVersion != cs", "return false && op.schemasVersion != cs"},
