@@ -71,7 +71,7 @@ export async function commitRun(run: Committable): Promise<void> {
   const commit = buildCommit(run, sessionServer);
   run.beginAttempt(commit);
   const connection = requester.chooseConnection(sessionServer);
-  const keptLock = commit.keepsAdvisoryLock ? requester.lock : undefined;
+  const { lock } = requester;
   requester.lock = undefined; // the Prepares or the front end end it
   const sentAtMs = performance.now();
   const request = create(wire.RequestSchema, { operation: { case: "commit", value: commit }, clientTime: run.clientTime });
@@ -81,7 +81,9 @@ export async function commitRun(run: Committable): Promise<void> {
     await resolveCommit(run, commit, sessionServer, sentAtMs);
   } else if (response.failure) {
     run.endAttempt?.();
-    if (finalCodes.includes(response.failure.code)) requester.lock = keptLock;
+    const { code } = response.failure;
+    if (commit.keepsAdvisoryLock && finalCodes.includes(code)) requester.lock = lock;
+    else if (code !== wire.Code.STALE && code !== wire.Code.LOCKED) lock?.release(); // the request may not have reached the front end
     requester.recordResponse(response, sentAtMs);
     return handleRefusal(run, response.failure, connection);
   }

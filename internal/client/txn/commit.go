@@ -99,7 +99,11 @@ func (t *Tx) commit() error {
 	}
 	t.engine.RecordIndexedPrefixes(response)
 	if sent && !(commit.KeepsAdvisoryLock && response.GetFailure().NeedsValidation()) {
-		t.lock = nil // the Prepares or the front end have ended it
+		// The Prepares or the front end have ended the lock, unless the server has refused the request before it got there.
+		if failure := response.GetFailure(); t.lock != nil && failure != nil && !failure.IsConflict() {
+			t.engine.postRelease(t.lock)
+		}
+		t.lock = nil
 	}
 	isInDoubt := err != nil && sent || response.GetFailure().GetCode() == wire.Code_CODE_IN_DOUBT
 	mayAcknowledge, failoverCount := true, t.retries.failoverCount

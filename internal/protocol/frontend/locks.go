@@ -414,10 +414,10 @@ func (ls *lockService) beginLockedRequest(lock *advisoryLock, request *wire.Requ
 	}
 }
 
-// finishLockedRequest precedes the response to a request under lock. A refused commit may have sent no Prepare.
+// finishLockedRequest precedes the response to a request under lock. A refused commit or validation may have reached no leader.
 func (ls *lockService) finishLockedRequest(lock *advisoryLock, isCommit bool, failure *wire.Failure) {
 	switch {
-	case isCommit && failure != nil && lock.isEnded:
+	case failure != nil && lock.isEnded:
 		ls.releaseShards(lock, nil)
 	case isCommit && lock.outlivesPrepares && failure.NeedsValidation():
 	case isCommit:

@@ -72,8 +72,8 @@ func configureMillisecondLatencies(c *config) {
 }
 
 // startClusterWithThreeSeparateShards returns idle servers, of which 1 to 3 have shard 0, 4 to 6 shard 1, 7 to 9 shard 2, and 10 none.
-func startClusterWithThreeSeparateShards(t *testing.T) *depotCluster {
-	c := startClusterWithSeparateShards(t, configureMillisecondLatencies, configureSize(10, 1, 3))
+func startClusterWithThreeSeparateShards(t *testing.T, options ...func(*config)) *depotCluster {
+	c := startClusterWithSeparateShards(t, append(options, configureMillisecondLatencies, configureSize(10, 1, 3))...)
 	c.changeLayout(func(layout *wire.Layout) { layout.Shards[2].Servers = []uint32{7, 8, 9} })
 	c.waitForConvergence()
 	return c
