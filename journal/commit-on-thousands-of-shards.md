@@ -23,7 +23,7 @@ The same cause made batches slow. A commit of 1,000 objects touches about 640 of
 The choice was to keep both lists only on the retaining shard, for attempts on over 32 shards (S18). It is decided once per attempt: a vote with the full list could take *expired* from a participant that had waited only for the retaining shard.
 
 **Cost.** After the loss of the coordinator, the retaining shard needs an answer from every participant, and the others need the retaining shard. Before, any participant that knew the outcome was enough. The model showed one more case: a shard that recovery has sealed can stay locked
-if another shard then dies, although its coordinator lives. The model's property now exempts that. With the limit lowered to 2, a simulated kill of two servers stalled a transaction for just over its bound of 100 ms, so small attempts keep their lists.
+if another shard then dies, although its coordinator lives. The model's property exempted that, until the fix below. With the limit lowered to 2, a simulated kill of two servers stalled a transaction for just over its bound of 100 ms, so small attempts keep their lists.
 The simulator uses that limit in half of its random configurations.
 
 **Result.** The commit now sends and logs 1.7 MB. Four workers wrote batches of 1,000 positions to five servers on 8 cores, in alternating runs of 4 s on a busy machine:
@@ -41,3 +41,26 @@ Two further changes gained nothing measurable, and were dropped: not caching the
 
 With 8,192 shards and 1 GiB per server, an update of 10,000 objects now takes 115 ms. In a new cluster the first one still took 7 to 22 s, in up to 136 attempts. The servers were
 handing over thousands of leaderships, and each attempt probably met one. That is open.
+
+## A live coordinator releases the locks again
+
+A review asked for the model's full property. The exempted states had three causes, each of which needs a slow coordinator and the loss of one shard.
+
+1. A participant forgot its record before the coordinator had heard it. With a short list, *expired* stands for either outcome, so the coordinator could not release a sealed shard.
+2. Recovery committed a participant, the retaining shard lost its own commit entry in a failover, and a third shard died. Only that one could have told the index of its vote.
+3. The code, unlike the model, dropped the coordinator's row at the first *expired*, and so stopped repeating `Revoke`. That relied on each participant asking all others.
+
+| option | why not |
+|---|---|
+| Seal only the retaining shard. | A coordinator could then revoke nothing while that shard is down. |
+| Send the full lists with `Seal` and with a recovered commit. | Quadratic again, and a new request would have to tell a sealed shard of *expired*. That is unsafe beside a server that recovers with short lists. |
+| Seal only while the coordinator is suspected. | It narrows the window, and the model still fails. |
+
+**Fix.** A participant with a short list retains its record until the coordinator's own `Decide` arrives, or for the retention period. Recovery commits the retaining shard first. The coordinator goes on after *expired*.
+The leader chooses which records move to storage, so no message or format changes. The model's check exempts only the states after the retention period.
+
+**Cost.** A wide attempt that is recovered without its coordinator takes one more round of replication, and leaves one record per shard on disk for 24 hours. A new leader cannot tell which records
+await a coordinator, so it retains all that it inherits, which are those of the last 2 to 3 s. Before, it retained only those of which it is the retaining shard. Neither cost was measured.
+
+**Tests.** The model's wide configuration (1,553,793 states), its mutations `forget-without-coordinator` and `commit-others-first`, and the scripts `wide_late_coordinator_aborts`,
+`wide_late_coordinator_commits` and `wide_revoke_follows_expired`. The first drafts of two scripts passed without the fix, because their cluster forgets only after a minute.

@@ -1,33 +1,61 @@
-# A lost shard blocks hot objects on healthy shards (open)
+# A lost shard blocks hot objects on healthy shards
 
-A model-run test found it.
+A model-run test found the first two triggers. The test that was written for their fixes found the others.
 
-## How it shows
+## How it showed
 
 1. Updates of a hot depot also need a lost shard that the client does not name: an index partition, or the target of `SetGroup`. They fail, as they should.
    On real processes, the updates of the depot alone fell from over 22,000 in 10 s to under 100, and some were refused.
 2. A [pending attempt](locks-of-pending-attempts.md) locks the hot object A. Updates of A wait for seconds instead of failing fast, and many end with an unknown outcome.
    If some transactions update both A and B, 35 to 60% of the updates of B alone fail too, although no pending attempt locks B.
+3. After the fixes of those, 50 such failing updates a second still took a simulated depot from 1,500 commits a second to 0, and 50 failing calls took another to under 100.
+4. A commit that a server refused at its admission, and a validation that it refused because of a range right, kept their advisory locks until the lease ended.
 
-## Cause
+## Causes
 
-1. (Fixed.) `endLock` sends no release to the shards of the commit, because their `Prepare`s would end the lock. But the coordinator refuses an attempt with a leaderless shard
-   before any `Prepare`, so the lock stays until its lease ends. A trial build that always sends the releases passed the test, and the run on real processes.
-   In the simulator it needs a lock on a second healthy shard. With both objects under one leader, no lease expired.
-2. From reading the code: `hasPreparedWrite` and `FindDependency` ignore how long a vote has been undecided, and only a request that waits reaches `checkPending`.
-   So the leader keeps granting A with the prepared value. Each batch gets a dependent vote, and holds B until it is revoked. The reruns keep A hot.
+1. `endLock` sent no release to the shards of the commit, because their `Prepare`s would end the lock. But the coordinator refuses an attempt with a leaderless shard before any `Prepare`.
+2. The leader ignored how long a vote had been undecided, and kept granting A with the prepared value. Each batch got a dependent vote, and held B until it was revoked. The reruns kept A hot.
+3. A batch is one attempt, so one such member fails it, and all its members then take a turn each. In the first 2 s of an outage the refusal is a retry, so the same members failed again together.
+4. Clients assumed that every commit which was sent ends its lock, and the front end assumed that of every validation.
 
-## Fix of the first
+## Fixes
 
-The front end releases the lock on all its shards when it answers a commit with any refusal, so no path can miss it. A commit that succeeds sends no further message.
+1. The front end releases the lock on all its shards when it answers a commit with any refusal.
+2. A vote is overdue after 250 ms and its timeout extension. Its write is not shown, and no vote depends on it. A lock request, a read under a lock and a `Prepare` that would keep other objects idle
+   are refused at once. The refusal names the keys, so clients drop their copies, and their next transactions wait in a read, where they hold nothing.
+3. The front end keeps the shards that are down and the overdue keys (`outages.go`). A call that needs one leaves its queue, and an update gets no lock. A lock request has no values, so it does not tell which
+   index partition the commit needs. An update that may need one that is down therefore first commits without a lock: it is refused before any `Prepare`, or its conflict shows that it may queue.
+4. The front end releases the lock after a refused validation too. Both clients release it after any refusal of a commit but a conflict, because a session can refuse a request that never reaches the front end.
 
-## Next idea for the second
+## Options and wrong guesses
 
-Once a vote is older than `timeouts.Outage`, neither show its write nor let a vote depend on it, and refuse with the error that names the attempt.
+- The first idea was to treat a vote as overdue after 2 s, when requests fail fast. Every batch in between would still wait for its own timeout. Making it overdue at once when its coordinator fails would empty
+  a hot object's queue in each ordinary failover.
+- Refusing only lock requests left 29 commits in the first second, of 1,346: a member read the locked object under the batch's lock. With reads refused too, it is 735, the failure's detection included.
+- Letting a refusal name the member that caused it would still waste a turn per failing transaction, and a client that retries at once would spoil every batch. Not built.
+- Making every update try without a lock while any shard is down needs no list of groups in the lock request, but costs all hot objects a round trip. Not built.
 
-## Test
+## Result
 
-Each of these simulator tests first passes without its trigger.
+In the simulator, each of two depots gets 450 healthy and 50 failing transactions a second. These are the commits of the 1,126 healthy ones within 2.5 s of the failure:
 
-1. `TestFailedMovesToALostShardDoNotBlockAHotObject`
-2. `TestUpdatesOfAHotObjectFailFastBehindAPendingAttempt` and `TestPendingAttemptDoesNotBlockAnotherHotObject`, which are expected to fail
+| the failing ones need | updates before | calls before | now, each |
+|---|--:|--:|--:|
+| a group on the lost shard | 60 | 424 | over 1,012 |
+| an index partition on it | 134 | 472 | over 1,012 |
+| to read a locked object | 84 | over 1,012 | over 1,012 |
+| to overwrite a locked object | 55 | 2 | over 1,012 |
+
+None fails now, and their p99 is at most 310 ms, which is the detection of the paused servers.
+
+REAL_RESULT
+
+## Cost
+
+While an index has a partition that is down, each hot update of an object that it covers makes one more commit attempt. A call that overwrites such an object without reading it leaves its queue.
+Without an outage, a lock request and a call each read one more pointer, and a lock request has 8 bytes per group change.
+
+## Tests
+
+The simulator's `TestFailedMovesToALostShardDoNotBlockAHotObject`, `TestUpdatesOfAHotObjectFailFastBehindAPendingAttempt`, `TestPendingAttemptDoesNotBlockAnotherHotObject`,
+`TestHotObjectsKeepTheirRateWhileAnotherShardHasNoMajority` and `TestEveryRefusalReleasesItsAdvisoryLock`. The last ends a locked run in 15 ways, with and without a range right, and allows no lock to expire.
