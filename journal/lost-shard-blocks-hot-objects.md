@@ -25,6 +25,7 @@ A model-run test found the first two triggers. The test that was written for the
    are refused at once. The refusal names the keys, so clients drop their copies, and their next transactions wait in a read, where they hold nothing.
 3. The front end keeps the shards that are down and the overdue keys (`outages.go`). A call that needs one leaves its queue, and an update gets no lock. A lock request has no values, so it does not tell which
    index partition the commit needs. An update that may need one that is down therefore first commits without a lock: it is refused before any `Prepare`, or its conflict shows that it may queue.
+   For 5 s after such a refusal, the Go and TypeScript clients put small indexed writes into their lock requests, so the healthy updates need no such commit.
 4. The front end releases the lock after a refused validation too. Both clients release it after any refusal of a commit but a conflict, because a session can refuse a request that never reaches the front end.
 
 ## Options and wrong guesses
@@ -33,6 +34,8 @@ A model-run test found the first two triggers. The test that was written for the
   a hot object's queue in each ordinary failover.
 - Refusing only lock requests left 29 commits in the first second, of 1,346: a member read the locked object under the batch's lock. With reads refused too, it is 735, the failure's detection included.
 - Letting a refusal name the member that caused it would still waste a turn per failing transaction, and a client that retries at once would spoil every batch. Not built.
+- Without the values in lock requests, a closed loop of healthy indexed updates kept 73% of its rate on real processes (one run), and 1,223 simulated commits met the depot's lock instead of 43.
+- A commit without a lock still got a `Prepare` on the hot object's shard in the first 2 s, met its lock, and so passed as healthy. It now gets none while another shard has no leader.
 - Making every update try without a lock while any shard is down needs no list of groups in the lock request, but costs all hot objects a round trip. Not built.
 
 ## Result
@@ -52,7 +55,8 @@ REAL_RESULT
 
 ## Cost
 
-While an index has a partition that is down, each hot update of an object that it covers makes one more commit attempt. A call that overwrites such an object without reading it leaves its queue.
+While an index has a partition that is down, a hot update makes one more commit attempt if it overwrites a covered object without reading it, writes over 8 KiB, or comes from an older client.
+A call that overwrites such an object without reading it leaves its queue.
 Without an outage, a lock request and a call each read one more pointer, and a lock request has 8 bytes per group change.
 
 ## Tests

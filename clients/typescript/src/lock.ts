@@ -5,11 +5,12 @@ import type { Connection } from "./connection.js";
 import { containsKey, type Page, selectPage } from "./consistent.js";
 import { drawDelayMs } from "./deadline.js";
 import { conflictSignal, connectionLostSignal, convertFailure } from "./errors.js";
+import { IndexingBuilder } from "./indexing.js";
 import { findShard, limits } from "./keyspace.js";
 import type { TransactionState } from "./reads.js";
 import type { Run } from "./run.js";
 import * as wire from "./wire.js";
-import { changesBody, listGroupChanges } from "./writes.js";
+import { changesBody, listGroupChanges, replacesBody } from "./writes.js";
 
 const fullQueueBackoff = { firstMs: 1000, limitMs: 1000 };
 // A transaction without a contended key requests a lock after this many conflicts, or after one if it is this wide.
@@ -21,6 +22,9 @@ const maxLeaveCount = 2;
 // After maxLockRedirects of one request, the client follows none for lockRedirectPauseMs.
 const maxLockRedirects = 4;
 const lockRedirectPauseMs = 10_000;
+// For this long after a refusal because of an outage, lock requests describe the indexed writes of small runs.
+const descriptionPeriodMs = 5000;
+const maxDescribedBytes = 8 << 10;
 
 /** A granted advisory lock. All members of a batch share it. */
 export class AdvisoryLock {
@@ -79,6 +83,8 @@ export class LockTable {
   roundTripMs: number | undefined;
   #sampledAtMs = 0;
   redirectsResumeAtMs = 0;
+  /** While an index partition is down, the server refuses a lock unless the request shows that it does not need that partition. */
+  describesWritesUntilMs = 0;
 
   /** Follows a longer sample quickly and a shorter one slowly, so that few leases expire if delays vary. One pause changes it little. */
   recordRoundTrip(sampleMs: number): void {
@@ -162,11 +168,21 @@ export class Locker {
     reads.markStale(requester.refusals.keys());
     requester.refusals = new Map();
     const parts = reads.buildParts();
+    const { indexedPrefixes } = requester.router;
+    const describesWrites = performance.now() < this.table.describesWritesUntilMs && writes.byteCount <= maxDescribedBytes;
+    const indexing = indexedPrefixes && describesWrites ? new IndexingBuilder(indexedPrefixes) : undefined;
     for (const [key, change] of writes.changes) {
       const part = parts.getPart(key);
       // Adds do not conflict with each other, so they ask for an exclusive lock only after two grants have not helped.
       const isExclusive = changesBody(change) || change.group !== undefined || (change.adds && this.grantCount > 1);
-      if (isExclusive) part.writes.push(create(wire.WriteSchema, { key }));
+      if (!isExclusive) continue;
+      const write = create(wire.WriteSchema, { key });
+      part.writes.push(write);
+      if (indexing && reads.items.has(key) && replacesBody(change)) {
+        write.content = change.content ?? write.content;
+        write.delete = change.isDelete === true;
+        indexing.describeWrite(write, reads.items.get(key));
+      }
     }
     const toMicroseconds = (milliseconds: number) => Math.round(Math.min(Math.max(milliseconds, 0), 3_600_000) * 1000);
     return create(wire.LockRequestSchema, {
@@ -231,6 +247,7 @@ export class Locker {
     const sessionServer = await requester.getSessionServer();
     const { response, direct, sentAtMs } = await this.#sendRequest(request, sessionServer);
     this.#wasDenied = !response?.grant;
+    if (response?.failure?.code === wire.Code.LOCKED) this.table.describesWritesUntilMs = performance.now() + descriptionPeriodMs;
     if (!response?.grant) return this.#handleDenial(response?.failure);
     const { grant, items } = response;
     this.grantCount++;

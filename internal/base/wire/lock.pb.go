@@ -26,8 +26,10 @@ const (
 type LockRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random. It identifies the request in LockGrant.members. A Release with it as the transaction withdraws the request.
-	Member        uint64   `protobuf:"fixed64,1,opt,name=member,proto3" json:"member,omitempty"`
-	Parts         []*Part  `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`                                      // the reads, ranges and written keys, without contents or adds
+	Member uint64 `protobuf:"fixed64,1,opt,name=member,proto3" json:"member,omitempty"`
+	// The reads, ranges and written keys, without adds. After a refusal with CODE_LOCKED, a small write of an indexed object may have
+	// its content and previous body, from which the server finds out whether its entries are on a shard that is down.
+	Parts         []*Part  `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`
 	ContendedKeys []string `protobuf:"bytes,3,rep,name=contended_keys,json=contendedKeys,proto3" json:"contended_keys,omitempty"` // the written keys that are hot, or have caused a refusal
 	FollowedRefs  []*Ref   `protobuf:"bytes,4,rep,name=followed_refs,json=followedRefs,proto3" json:"followed_refs,omitempty"`    // the label and the source key of each reference that led to a later read
 	Priority      uint64   `protobuf:"varint,5,opt,name=priority,proto3" json:"priority,omitempty"`                               // see Commit

@@ -94,19 +94,20 @@ type Stats struct {
 
 // Engine runs the transactions of one client. It is safe for concurrent use if its Runtime is.
 type Engine struct {
-	referents          referentPredictor
-	hints              hintTable
-	runtime            *admissionRuntime
-	budget             retryBudget
-	admission          *admission
-	keyCounts          keyCounts
-	batches            batchTable
-	roundTrip          atomic.Int64 // smoothed, to the servers that grant advisory locks; 0: unknown
-	roundTripSampledAt atomic.Int64
-	fastestCall        atomic.Int64 // the least duration of an answered function call; 0: unknown
-	clientTimes        *clientTimeRuntime
-	watches            watchTable
-	indexedPrefixes    atomic.Pointer[wire.IndexedPrefixes]
+	referents           referentPredictor
+	hints               hintTable
+	runtime             *admissionRuntime
+	budget              retryBudget
+	admission           *admission
+	keyCounts           keyCounts
+	batches             batchTable
+	describesLocksUntil atomic.Int64 // see buildLockedWrite
+	roundTrip           atomic.Int64 // smoothed, to the servers that grant advisory locks; 0: unknown
+	roundTripSampledAt  atomic.Int64
+	fastestCall         atomic.Int64 // the least duration of an answered function call; 0: unknown
+	clientTimes         *clientTimeRuntime
+	watches             watchTable
+	indexedPrefixes     atomic.Pointer[wire.IndexedPrefixes]
 
 	backgroundAdmission *admission
 	backgroundLatency   atomic.Int64 // the highest of the recent large and background requests

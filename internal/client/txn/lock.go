@@ -18,6 +18,13 @@ const (
 	wideLockedReads     = 32
 )
 
+// For descriptionPeriod after a refusal because of an outage, lock requests describe the indexed writes of runs that write
+// up to maxDescribedBytes.
+const (
+	maxDescribedBytes = 8 << 10
+	descriptionPeriod = 5 * time.Second
+)
+
 // errGranted ends a run whose transaction has an advisory lock for the next one.
 var errGranted = errors.New("qgraph: the transaction has an advisory lock and will be rerun")
 
@@ -179,6 +186,10 @@ func (t *Tx) buildLockRequest(member uint64) *wire.Request {
 		ConflictCount: uint32(t.retries.conflictCount), GrantCount: uint32(state.grantCount), RunsAlone: state.runsAlone,
 		Scans: state.scans,
 	}
+	var indexing wire.IndexingBuilder
+	if t.engine.runtime.GetMonotonicTime() < time.Duration(t.engine.describesLocksUntil.Load()) && state.countWrittenBytes() <= maxDescribedBytes {
+		indexing.Prefixes = t.engine.GetIndexedPrefixes()
+	}
 	for i := range state.entries {
 		e := &state.entries[i]
 		part := wire.OpenPart(&request.Parts, e.getShard())
@@ -190,7 +201,7 @@ func (t *Tx) buildLockRequest(member uint64) *wire.Request {
 		}
 		// Adds do not conflict with each other, so they ask for an exclusive lock only after two grants have not helped.
 		if e.change.kind != changeNone || e.change.groupChange != nil || len(e.change.adds) > 0 && state.grantCount > 1 {
-			part.Writes = append(part.Writes, &wire.Write{Key: e.key})
+			part.Writes = append(part.Writes, buildLockedWrite(e, &indexing))
 		}
 		if change := e.change.groupChange; change != nil {
 			request.Groups = append(request.Groups, change.Group)
@@ -204,6 +215,24 @@ func (t *Tx) buildLockRequest(member uint64) *wire.Request {
 	}
 	request.Parts = addRanges(request.Parts, state.ranges)
 	return &wire.Request{Operation: &wire.Request_Lock{Lock: request}}
+}
+
+func (s *lockState) countWrittenBytes() (byteCount int) {
+	for i := range s.entries {
+		byteCount += len(s.entries[i].change.content)
+	}
+	return byteCount
+}
+
+// buildLockedWrite describes the change of e if indexing covers it. While an index partition is down, the server otherwise
+// refuses the lock until a commit has shown that it does not need that partition.
+func buildLockedWrite(e *entry, indexing *wire.IndexingBuilder) *wire.Write {
+	write := &wire.Write{Key: e.key}
+	if indexing.Prefixes.CoversKey(e.key) && e.hasBody() && e.change.replacesBody() {
+		write.Content, write.Delete = e.change.content, e.change.kind == changeDelete
+		indexing.SetPrevious(write, wire.Body{Content: e.body.content, Exists: !e.body.absent})
+	}
+	return write
 }
 
 func (e *entry) buildItem() *wire.Item {
@@ -272,6 +301,9 @@ func (t *Tx) handleLockFailure(failure *wire.Failure, err error) error {
 	switch {
 	case err != nil && !errors.Is(err, ErrConnectionLost):
 		return err
+	case failure.GetCode() == wire.Code_CODE_LOCKED:
+		t.engine.describesLocksUntil.Store(int64(t.engine.runtime.GetMonotonicTime() + descriptionPeriod))
+		return nil
 	case failure.GetCode() != wire.Code_CODE_OVERLOADED:
 		return nil
 	case failure.IsQueueFull:

@@ -97,7 +97,8 @@ func (cs *commitService) startCommit(op *operation, commit *wire.Commit, plan re
 		return
 	}
 	// The coordinator parks the commit, but it is in this server's budget.
-	if slices.ContainsFunc(commit.Parts, func(part *wire.Part) bool { return cs.routes.FindLeader(part.Shard) == 0 }) {
+	lacksLeader := slices.ContainsFunc(commit.Parts, func(part *wire.Part) bool { return cs.routes.FindLeader(part.Shard) == 0 })
+	if lacksLeader {
 		if failure := cs.routes.Park(&pending.parking, op.bytes); failure != nil {
 			cs.finishCommit(op, &wire.Response{Failure: failure})
 			return
@@ -108,7 +109,8 @@ func (cs *commitService) startCommit(op *operation, commit *wire.Commit, plan re
 	forwarded := &wire.ForwardedCommit{Id: cs.forwards.startForward(server, coordinator.MaxTimeoutExtension, op.finishCommit), Commit: commit}
 	batch := cs.links.SendRequest(server)
 	batch.ForwardedCommits = append(batch.ForwardedCommits, forwarded)
-	if commit.IsDirect || commit.HasAdvisoryLock {
+	// A commit outside a queue meets no conflict while it lacks a leader; see outage.checkLockRequest.
+	if commit.HasAdvisoryLock || commit.IsDirect && (!lacksLeader || commit.ContendedKey != "") {
 		forwarded.PreparedShards = cs.coordinator.PrepareLocalParts(commit, forwarded.Id, server)
 	}
 }

@@ -176,7 +176,12 @@ func (ls *lockService) checkAvailability(r *lockRequest) *wire.Failure {
 			return wire.NewFailure(wire.Code_CODE_RETRY, "shard %d has no leader", part.Shard)
 		}
 	}
-	return ls.outages.current.Load().checkLockRequest(r.LockRequest)
+	current := ls.outages.current.Load()
+	if current == r.checkedOutage {
+		return nil
+	}
+	r.checkedOutage = current // r ends if it fails
+	return current.checkLockRequest(r.LockRequest)
 }
 
 // admitLockRequest returns nil if r may wait in q.

@@ -120,8 +120,8 @@ func (o *outage) hasDownIndex(key string) bool {
 
 // checkLockRequest returns a failure if request should get no lock because of o, which may be nil.
 //
-// The request does not tell whether the commit needs an index partition, a group's shard or a directory. A commit does,
-// and is refused at once if that shard is down. So a conflict of a commit without a lock shows that it needs none.
+// The request does not tell for certain whether the commit needs an index partition, a group's shard or a directory. A commit
+// does, and is refused at once if that shard is down. So a conflict of a commit without a lock shows that it needs none.
 func (o *outage) checkLockRequest(request *wire.LockRequest) *wire.Failure {
 	if o == nil {
 		return nil
@@ -138,7 +138,7 @@ func (o *outage) checkLockRequest(request *wire.LockRequest) *wire.Failure {
 			if o.isKeyOverdue(write.Key) {
 				overdueKeys = append(overdueKeys, write.Key)
 			}
-			mayNeedDownShard = mayNeedDownShard || o.isDirectoryDown(write.Key) || o.hasDownIndex(write.Key)
+			mayNeedDownShard = mayNeedDownShard || o.isDirectoryDown(write.Key) || o.mayWriteDownEntry(write)
 		}
 	}
 	switch hasConflictWithoutLock := request.ConflictCount > request.GrantCount; {
@@ -150,6 +150,18 @@ func (o *outage) checkLockRequest(request *wire.LockRequest) *wire.Failure {
 	return nil
 }
 
+// mayWriteDownEntry takes a write of a lock request. A client describes those while it gets refusals because of an outage.
+func (o *outage) mayWriteDownEntry(write *wire.Write) bool {
+	previous := write.Indexing.GetPrevious()
+	return o.hasDownIndex(write.Key) &&
+		(previous == nil || o.changesDownEntry(write.Key, previous.BuildBody(write.Content), wire.Body{Content: write.Content, Exists: !write.Delete}))
+}
+
+func (o *outage) changesDownEntry(key string, previous, next wire.Body) bool {
+	changes, _ := o.catalog.DeriveChanges(key, previous, next) // the commit reports an error
+	return slices.ContainsFunc(changes.Added, o.isDirectoryDown) || slices.ContainsFunc(changes.Removed, o.isDirectoryDown)
+}
+
 // blocksAccess reports whether a commit with access is likely to fail because of o.
 func (o *outage) blocksAccess(access *rwset.Access) bool {
 	needsDirectory := access.IsDelete || access.GroupChange != nil
@@ -157,14 +169,8 @@ func (o *outage) blocksAccess(access *rwset.Access) bool {
 		needsDirectory && o.isDirectoryDown(access.Key) {
 		return true
 	}
-	if !access.IsPut && !access.IsDelete || !o.hasDownIndex(access.Key) {
-		return false
-	}
-	if access.Previous == nil { // the entries that it removes are not known
-		return true
-	}
-	changes, _ := o.catalog.DeriveChanges(access.Key, *access.Previous, wire.Body{Content: access.Content, Exists: access.IsPut})
-	return slices.ContainsFunc(changes.Added, o.isDirectoryDown) || slices.ContainsFunc(changes.Removed, o.isDirectoryDown)
+	return (access.IsPut || access.IsDelete) && o.hasDownIndex(access.Key) &&
+		(access.Previous == nil || o.changesDownEntry(access.Key, *access.Previous, wire.Body{Content: access.Content, Exists: access.IsPut}))
 }
 
 // IsBlockedByOutage reports whether a commit of accesses is likely to need a shard that is down, or an object that an overdue

@@ -26,6 +26,9 @@ func (d *decider) tickVotes() {
 		}
 		if now-v.votedAt > timeouts.Stall+v.timeoutExtension {
 			d.markOverdue(v)
+			if len(v.lockOwner.Data.waiters) > 0 && d.requests.checkPending(v.lockOwner) != nil {
+				d.requests.wakeWaiters(v.lockOwner) // they fail now, and not at their own deadlines
+			}
 		}
 		if now >= v.recoverAt && !v.isRecovering {
 			v.isRecovering = d.host.Recover(recoveringVote{d, v})

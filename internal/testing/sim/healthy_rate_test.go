@@ -142,6 +142,10 @@ func TestHotObjectsKeepTheirRateWhileAnotherShardHasNoMajority(t *testing.T) {
 					t.Errorf("%s: %d commits in %v, expected at least %d", result.name, len(result.latencies), duration, expected)
 				}
 			}
+			// A healthy update would meet the depot's lock if it had to show by a commit that it needs no lost partition.
+			if count := c.sumCounter("lock_refusals"); count > healthyRate && !test.hasPendingAttempt {
+				t.Errorf("%d commits met a lock, expected at most %d", count, healthyRate)
+			}
 			c.advance(hotTimeout)
 			for i, result := range healthy {
 				if len(failing[i].latencies) > 0 || !errors.Is(failing[i].lastError, txn.ErrUnavailable) {

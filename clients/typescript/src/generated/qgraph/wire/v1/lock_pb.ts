@@ -29,7 +29,8 @@ export type LockRequest = Message<"qgraph.wire.v1.LockRequest"> & {
   member: bigint;
 
   /**
-   * the reads, ranges and written keys, without contents or adds
+   * The reads, ranges and written keys, without adds. After a refusal with CODE_LOCKED, a small write of an indexed object may have
+   * its content and previous body, from which the server finds out whether its entries are on a shard that is down.
    *
    * @generated from field: repeated qgraph.wire.v1.Part parts = 2;
    */
