@@ -98,7 +98,7 @@ func (t *Tx) commit() error {
 		t.copies.setCopiesHidden(false)
 	}
 	t.engine.RecordIndexedPrefixes(response)
-	if sent && !(commit.KeepsAdvisoryLock && response.GetFailure().NeedsValidation()) {
+	if sent && (!commit.KeepsAdvisoryLock || !response.GetFailure().NeedsValidation()) {
 		// The Prepares or the front end have ended the lock, unless the server has refused the request before it got there.
 		if failure := response.GetFailure(); t.lock != nil && failure != nil && !failure.IsConflict() {
 			t.engine.postRelease(t.lock)
