@@ -10,7 +10,7 @@ import * as wire from "../dist/wire.js";
 import { waitUntil } from "./cluster.js";
 
 type Batch = MessageInitShape<typeof wire.ResponseBatchSchema>;
-type Answer = (operation: wire.Request["operation"]) => Partial<Pick<wire.Response, "feed" | "failure" | "items" | "range" | "indexes" | "call">>;
+type Answer = (operation: wire.Request["operation"]) => Partial<Pick<wire.Response, "feed" | "failure" | "items" | "range" | "indexes" | "call" | "grant" | "indexedPrefixes">>;
 
 /** Starts a server with one shard. openSession is called for each connection, and returns what answers its requests. */
 async function startServer(context: TestContext, openSession: (send: (batch: Batch) => void, socket: WebSocket) => Answer, welcome = {}) {
@@ -491,4 +491,30 @@ test("createIndex sends no new definition below cluster version 3", async (conte
   await client.createIndex({ name: "old", fields: ["field"] });
   await assert.rejects(client.createIndex({ name: "new", fields: ["tags[]"] }), /finish the upgrade/);
   assert.deepEqual(createdNames, ["old"]);
+});
+
+test("an update describes its indexed writes after a refused lock, and releases a lock whose commit is not admitted", async (context) => {
+  const lockRequests: wire.LockRequest[] = [];
+  const releasedLocks: bigint[] = [];
+  const commitCodes = [wire.Code.STALE, wire.Code.OVERLOADED];
+  const indexedPrefixes = create(wire.IndexedPrefixesSchema, { catalogVersion: 1n, prefixes: ["a"] });
+  const { address } = await startServer(context, (_, socket) => {
+    socket.on("message", (data: Buffer) => releasedLocks.push(...fromBinary(wire.RequestBatchSchema, data).releases.map(({ transaction }) => transaction)));
+    return (operation) => {
+      if (operation.case === "read") return { items: [{ ...createItem("a"), hot: true }] };
+      if (operation.case === "commit") return { indexedPrefixes, ...(commitCodes.length > 0 && createFailure(commitCodes.shift()!)) };
+      if (operation.case !== "lock") return {};
+      if (lockRequests.push(operation.value) === 1) return createFailure(wire.Code.LOCKED);
+      const lock = BigInt(lockRequests.length);
+      return { grant: create(wire.LockGrantSchema, { lock, key: "a", leaseUs: 4_000_000, members: [operation.value.member], shards: [0] }) };
+    };
+  });
+  const client = await connect(context, address);
+  await client.update(async (tx) => {
+    await tx.get("a");
+    tx.put("a", "new");
+  });
+  const [first, second] = lockRequests.map(({ parts }) => parts[0]!.writes[0]!);
+  assert.deepEqual([first!.content.length > 0, second!.content.length > 0, second!.indexing?.previous !== undefined], [false, true, true]);
+  await waitUntil(() => releasedLocks.includes(2n));
 });

@@ -132,7 +132,7 @@ func (t *Table) handleAnswer(r *row, answer *wire.Answer) {
 		p.isPending = false
 		if r.pendingCount--; r.pendingCount == 0 {
 			t.remove(r)
-		} else if r.isRetainingFirst && p.shard == r.retainingShard {
+		} else if r.isRetainingFirst && answer.Shard == r.retainingShard {
 			t.sendDecisionRequests(r)
 		}
 	case r.phase != phaseRequestingDecision || isDecideLogged:
