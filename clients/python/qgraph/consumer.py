@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from .callbacks import require_completion
 from .errors import QGraphError
 from .objects import Message, Object, decode_object
-from .transport import Transport
+from .transport import FIRST_TIMEOUT_SECONDS, MAX_SERVER_TIMEOUT_SECONDS, Delivery, Transport
 
 _LEASE_SECONDS = 10
 _RENEWAL_INTERVAL_SECONDS = _LEASE_SECONDS / 4
@@ -47,15 +47,22 @@ def run_worker(
     transport: Transport, request: Message, handle_batch: Callable[[list[CommittedTransaction]], object], stop: threading.Event
 ) -> None:
     request = {**request, "waitMs": _RECEIVE_WAIT_SECONDS * 1000, "leaseMs": _LEASE_SECONDS * 1000}
+    # A receive that has timed out may hold the lease, so its repetition gets an empty page. The timeout must outlast that.
+    timeout_seconds = FIRST_TIMEOUT_SECONDS
     while not stop.is_set():
-        start = time.monotonic()
+        start, delivery = time.monotonic(), Delivery()
+        deadline = start + max(_LEASE_SECONDS, timeout_seconds + _RECEIVE_WAIT_SECONDS)
         try:
-            response = transport.send_until_answered("changes/receive", request, start + _LEASE_SECONDS, _RECEIVE_WAIT_SECONDS)
+            response = transport.send_until_answered("changes/receive", request, deadline, _RECEIVE_WAIT_SECONDS, timeout_seconds, delivery)
         except QGraphError as error:
             if error.is_transient:
                 continue
             raise
+        finally:
+            if delivery.has_timed_out:
+                timeout_seconds = min(2 * (timeout_seconds + _RECEIVE_WAIT_SECONDS), MAX_SERVER_TIMEOUT_SECONDS)
         if response["transactions"]:
+            timeout_seconds = max(FIRST_TIMEOUT_SECONDS, min(timeout_seconds, 2 * (time.monotonic() - start)))
             with _hold_lease(transport, {"consumer": request["consumer"], "lease": response["lease"]}, start):
                 require_completion("handle_batch", handle_batch([_decode_transaction(message) for message in response["transactions"]]))
 

@@ -10,6 +10,8 @@ from .errors import QGraphError
 
 Message = dict[str, Any]
 
+_MAX_ESCAPE_RATIO = 1.75
+
 
 class Ref(NamedTuple):
     """A labelled reference to another object, which need not exist."""
@@ -62,8 +64,11 @@ def require_existence(candidate: Object) -> Object:
 
 
 def encode_content(name: str, content: str | bytes) -> Message:
+    """Use base64 also for a text that JSON's escapes would lengthen so much that the largest commit exceeds a request."""
     if isinstance(content, str):
-        return {name: content}
+        if len(encode_json(content)) <= _MAX_ESCAPE_RATIO * len(content) + len(f'"{name}Bytes"'):
+            return {name: content}
+        content = content.encode()
     return {name + "Bytes": base64.b64encode(content).decode()}
 
 

@@ -21,12 +21,13 @@ from .forks import delay_forks
 from .objects import Message, encode_json
 
 _CONNECT_TIMEOUT_SECONDS = 2.0
+_MAX_REQUEST_BYTES = 32 << 20
 _MIN_TIMEOUT_SECONDS = 0.001
-_MAX_SERVER_TIMEOUT_SECONDS = 60.0
+MAX_SERVER_TIMEOUT_SECONDS = 60.0
 # How much longer than its server a request waits, so that the server's definite answer can arrive.
 _RESPONSE_MARGIN_SECONDS = 1.0
 # A request that takes longer is repeated on the next server, because its server may be paused.
-_FIRST_TIMEOUT_SECONDS = 2.0
+FIRST_TIMEOUT_SECONDS = 2.0
 # How long failover skips a server after its socket has timed out.
 _SILENT_SERVER_SKIP_SECONDS = 10.0
 
@@ -48,10 +49,11 @@ class Backoff:
 
 @dataclass(slots=True)
 class Delivery:
-    """What is known about the sends of one request: whether one awaits its response, and whether one has had no definite answer."""
+    """What is known about the sends of one request: whether one awaits its response, has had no definite answer, or has timed out."""
 
     is_in_flight: bool = False
     has_unknown_outcome: bool = False
+    has_timed_out: bool = False
 
 
 class Transport:
@@ -78,27 +80,34 @@ class Transport:
                 connection.close()
 
     def send_until_answered(
-        self, path: str, request: Message, deadline: float, wait_seconds: float = 0, first_timeout_seconds: float = _FIRST_TIMEOUT_SECONDS
+        self,
+        path: str,
+        request: Message,
+        deadline: float,
+        wait_seconds: float = 0,
+        first_timeout_seconds: float = FIRST_TIMEOUT_SECONDS,
+        delivery: Delivery | None = None,
     ) -> Message:
         """Repeat a request that is safe to repeat. wait_seconds is how long it asks the server to wait."""
         try:
-            return self.repeat_request(path, request, deadline, Delivery(), first_timeout_seconds + wait_seconds)
+            return self.repeat_request(path, request, deadline, delivery or Delivery(), first_timeout_seconds + wait_seconds)
         except UnknownOutcomeError as error:
             raise QGraphError(error.code, error.message, error.failure) from None
 
     def repeat_request(
-        self, path: str, request: Message, deadline: float, delivery: Delivery, first_timeout_seconds: float = _FIRST_TIMEOUT_SECONDS
+        self, path: str, request: Message, deadline: float, delivery: Delivery, first_timeout_seconds: float = FIRST_TIMEOUT_SECONDS
     ) -> Message:
         """Send request until it succeeds, fails with an error that is not transient, or deadline passes."""
-        backoff, timeout_seconds, silent_count = Backoff(deadline), first_timeout_seconds, 0
+        body, backoff, timeout_seconds, silent_count = _encode_body(request), Backoff(deadline), first_timeout_seconds, 0
         while True:
             start, index = time.monotonic(), self._server_index
             try:
                 if timeout_seconds > first_timeout_seconds and len(self._urls) > 1:  # a paused server would use up the longer timeout
                     self._probe_server(index, min(first_timeout_seconds, deadline - start))
-                return self._send_once(index, path, request, min(timeout_seconds, deadline - time.monotonic()), delivery)
+                return self._send_once(index, path, body, min(timeout_seconds, deadline - time.monotonic()), delivery)
             except QGraphError as error:
                 delivery.has_unknown_outcome |= isinstance(error, UnknownOutcomeError)
+                delivery.has_timed_out |= _is_response_timeout(error)
                 delivery.is_in_flight = False
                 if not error.is_transient:
                     raise
@@ -111,7 +120,7 @@ class Transport:
     def open_stream(self, path: str, request: Message, silence_seconds: float) -> tuple[int, http.client.HTTPResponse]:
         """Return a server's index, and its response, which owns its connection. A read fails after silence_seconds without data."""
         index = self._server_index  # a server sends the header of a stream before it does any work
-        return index, self._start_request(index, path, request, _FIRST_TIMEOUT_SECONDS, silence_seconds, Delivery())[1]
+        return index, self._start_request(index, path, _encode_body(request), FIRST_TIMEOUT_SECONDS, silence_seconds, Delivery())[1]
 
     def leave_server(self, index: int, is_silent: bool) -> None:
         """Fail over to the next server that has not been silent recently, or else to the one whose silence is the oldest."""
@@ -135,20 +144,20 @@ class Transport:
             raise ConnectError(error.code, error.message) from error.__cause__
         self._idle_connections[index].append((os.getpid(), connection))
 
-    def _send_once(self, index: int, path: str, request: Message, timeout_seconds: float, delivery: Delivery) -> Message:
-        """Send request at most once. Raise UnknownOutcomeError if it may have taken effect."""
-        connection, response = self._start_request(index, path, request, timeout_seconds, None, delivery)
+    def _send_once(self, index: int, path: str, body: bytes, timeout_seconds: float, delivery: Delivery) -> Message:
+        """Send body at most once. Raise UnknownOutcomeError if it may have taken effect."""
+        connection, response = self._start_request(index, path, body, timeout_seconds, None, delivery)
         with self._close_on_error(index, connection):
             message: Message = json.loads(response.read())
         self._idle_connections[index].append((os.getpid(), connection))
         return message
 
     def _start_request(
-        self, index: int, path: str, request: Message, timeout_seconds: float, silence_seconds: float | None, delivery: Delivery
+        self, index: int, path: str, body: bytes, timeout_seconds: float, silence_seconds: float | None, delivery: Delivery
     ) -> tuple[http.client.HTTPConnection, http.client.HTTPResponse]:
         """Return once a header with status 200 has arrived. silence_seconds is the timeout of a stream's body, and otherwise None."""
-        body, headers = encode_json(request).encode(), {"Content-Type": "application/json"}
-        timeout_seconds = max(_MIN_TIMEOUT_SECONDS, min(timeout_seconds, _MAX_SERVER_TIMEOUT_SECONDS))
+        headers = {"Content-Type": "application/json"}
+        timeout_seconds = max(_MIN_TIMEOUT_SECONDS, min(timeout_seconds, MAX_SERVER_TIMEOUT_SECONDS))
         if silence_seconds is not None:
             headers["Connection"] = "close"
         else:
@@ -218,6 +227,17 @@ class Transport:
                 raise
             self.leave_server(index, is_silent=isinstance(cause, TimeoutError))
             raise NoResponseError("unavailable", f"no complete response from {self._urls[index].geturl()}: {cause!r}") from cause
+
+
+def _encode_body(request: Message) -> bytes:
+    body = encode_json(request).encode()
+    if len(body) > _MAX_REQUEST_BYTES:  # a server's refusal would have the code of an overload
+        raise QGraphError("invalid_argument", f"too large: the request has {len(body)} bytes, over the limit of {_MAX_REQUEST_BYTES}")
+    return body
+
+
+def _is_response_timeout(error: QGraphError) -> bool:
+    return error.code == "deadline_exceeded" or (isinstance(error, NoResponseError) and isinstance(error.__cause__, TimeoutError))
 
 
 def _is_readable(connection: socket.socket) -> bool:

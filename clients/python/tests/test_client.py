@@ -121,6 +121,16 @@ class ClientTest(unittest.TestCase):
         variables["client"].close()
         self.assertEqual(printed, [{"loadKg": 1200}])
 
+    def test_text_of_control_characters_fits_in_a_request(self):
+        keys, text = [f"{self.key}/{index}" for index in range(6)], "\x01" * 1_000_000
+
+        def write_objects(tx):
+            for key in keys:
+                tx.put(key, text)
+
+        self.client.update(write_objects)
+        self.assertEqual(self.client.view(lambda tx: tx.get(keys[-1])).value, text.encode())
+
     def test_every_operation(self):
         first, second = self.key + "/1", self.key + "/2"
 

@@ -76,6 +76,30 @@ class FailoverTest(unittest.TestCase):
         self.create_client(urls).consume("billing", wait_for_renewal, stop=stop)
         self.assertLess(renewal_delays[0], consumer._LEASE_SECONDS)
 
+    def test_receive_keeps_its_longer_timeout_after_an_empty_page(self):
+        stop, is_leased = threading.Event(), False
+
+        def respond(path):
+            """The batch needs a timeout of over 20 s. A receive that has timed out holds its lease during the next one."""
+            nonlocal is_leased
+            if len(log) > 20:
+                stop.set()
+            if path != "/v1/changes/receive" or is_leased:
+                is_leased = False
+                return {"transactions": []}
+            is_leased = int(log[-1][1]) <= 20_000
+            return "deadline_exceeded" if is_leased else BATCH
+
+        [log], urls = self.start_servers(respond)
+        self.create_client(urls).consume("billing", lambda _: stop.set(), stop=stop)
+        self.assertEqual(log[-1][0], "/v1/changes/acknowledge")
+
+    def test_request_over_the_size_limit_is_not_sent(self):
+        [log], urls = self.start_servers(lambda _: "resource_exhausted")
+        with self.assertRaises(qgraph.QGraphError) as caught:
+            self.create_client(urls, timeout=1).send_request("get", {"keys": ["k" * 1000] * 40_000})
+        self.assertEqual((caught.exception.code, log), ("invalid_argument", []))
+
     def test_watch_waits_for_a_header_no_longer_than_a_read(self):
         _, urls = self.start_servers(lambda _: SILENCE, lambda _: SILENCE, lambda _: FRAME)
         start = time.monotonic()
