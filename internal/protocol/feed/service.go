@@ -25,6 +25,8 @@ type requestClass int
 
 const (
 	classLongPoll requestClass = iota
+	// classExcessPoll has the long polls beyond the limit of classLongPoll, which are served without their wait.
+	classExcessPoll
 	classSettlement
 	classOther
 	classCount
@@ -203,12 +205,16 @@ func (s *Service) HandleBatch(from uint32, batch *wire.PeerBatch) {
 
 // HandleRequest starts a client's request, which has passed wire.CheckRequest, and later calls reply once.
 func (s *Service) HandleRequest(request *wire.FeedRequest, isAbandoned func() bool, reply func(*wire.Response)) {
-	class := classifyRequest(request)
-	principal := principalClass{request.Caller.GetName(), class}
-	if s.classRequestCounts[class] >= maxRequestCount || s.requestCounts[principal] >= maxPrincipalRequestCount {
-		reply(newRefusal(wire.Code_CODE_OVERLOADED, "the server has %d requests of the change feed in progress", s.requestCount))
+	principal := principalClass{request.Caller.GetName(), classifyRequest(request)}
+	if principal.class == classLongPoll && s.isAtLimit(principal) {
+		principal.class = classExcessPoll
+		removeWait(request)
+	}
+	if s.isAtLimit(principal) {
+		reply(s.newOverloadRefusal())
 		return
 	}
+	class := principal.class
 	if request.NeedsVersion3() && !s.Process.Layout.HasVersion(wire.Version3) {
 		reply(&wire.Response{Failure: wire.FeedNeedsVersion3})
 		return
@@ -221,6 +227,9 @@ func (s *Service) HandleRequest(request *wire.FeedRequest, isAbandoned func() bo
 		s.classRequestCounts[class]--
 		if s.requestCounts[principal]--; s.requestCounts[principal] == 0 {
 			delete(s.requestCounts, principal)
+		}
+		if class == classExcessPoll && response.Failure == nil && isFinalEmptyPage(response.Feed.GetPage()) {
+			response = s.newOverloadRefusal() // a client backs off after that, but repeats a poll at once
 		}
 		if response.Feed != nil {
 			response.Feed.HasVersion3 = request.NeedsVersion3()
@@ -235,6 +244,28 @@ func (s *Service) HandleRequest(request *wire.FeedRequest, isAbandoned func() bo
 	default:
 		s.forwardToTable(request, finish)
 	}
+}
+
+func (s *Service) isAtLimit(principal principalClass) bool {
+	return s.classRequestCounts[principal.class] >= maxRequestCount || s.requestCounts[principal] >= maxPrincipalRequestCount
+}
+
+func (s *Service) newOverloadRefusal() *wire.Response {
+	return newRefusal(wire.Code_CODE_OVERLOADED, "the server has %d requests of the change feed in progress", s.requestCount)
+}
+
+func removeWait(request *wire.FeedRequest) {
+	if request.Read != nil {
+		request.Read.WaitMs = 0
+	} else {
+		request.Receive.WaitMs = 0
+	}
+}
+
+// isFinalEmptyPage reports whether a long poll would have waited instead of returning encodedPage.
+func isFinalEmptyPage(encodedPage []byte) bool {
+	var page wire.FeedPage
+	return page.UnmarshalVTUnsafe(encodedPage) == nil && len(page.Transactions) == 0 && !page.HasMore && page.PartitionCount == 0
 }
 
 func (s *Service) serveRead(request *wire.FeedRequest, isAbandoned func() bool, reply replyFunc) {
