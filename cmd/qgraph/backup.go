@@ -17,6 +17,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/connpool"
 	"github.com/dalmoor-freight/qgraph/internal/client/session"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
 
 // dataAction returns the line that describes its success.
@@ -38,11 +39,12 @@ func setDataAction(command *cobra.Command, action dataAction) {
 }
 
 // connectDataSession lets a continuous backup wait while its cluster is a standby, or refuses applications for another reason.
+// After the first refusal, which shows that the addresses are right, it also waits while no server answers.
 func connectDataSession(command *cobra.Command, connection *connectionFlags) (*session.Session, error) {
 	isContinuous, _ := command.Flags().GetBool("continuous") // false for a command without that flag
 	for isFirst := true; ; isFirst = false {
 		connected, err := connection.connectSession(command.Context(), command.Name() == "restore")
-		if _, isRefused := errors.AsType[connpool.RefusalError](err); !isRefused || !isContinuous {
+		if _, isRefused := errors.AsType[connpool.RefusalError](err); !isContinuous || !isRefused && (isFirst || !errors.Is(err, txn.ErrUnavailable)) {
 			return connected, err
 		} else if isFirst {
 			command.PrintErrln("waiting:", err)

@@ -1,10 +1,12 @@
 package standby
 
 import (
+	"bufio"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidwall/gjson"
 
@@ -69,6 +71,28 @@ func TestConsumerContinuesAfterAnImmediateSwitchBack(t *testing.T) {
 		sites[1].waitForRole("a standby", func(role status.ClusterRole) bool { return role.Name == status.RoleStandby })
 		sites[1].expectSuccess("cluster", "promote")
 	}
+}
+
+func TestWaitingBackupOutlastsARestartOfTheStandby(t *testing.T) {
+	_, south, _ := startPair(t)
+	archivePath := t.TempDir()
+	backup := south.newCommand(t.Context(), "backup", "--continuous", archivePath)
+	messages, err := backup.StderrPipe()
+	requireNoError(t, err)
+	requireNoError(t, backup.Start())
+	defer backgroundCommand{backup, backup.Wait}.kill()
+	if line, err := bufio.NewReader(messages).ReadString('\n'); !strings.HasPrefix(line, "waiting:") {
+		t.Fatalf("the backup wrote %q, with the error %v, expected it to wait", line, err)
+	}
+	south.forEachServer(south.Kill)
+	time.Sleep(3 * time.Second) // it connects once a second
+	south.forEachServer(south.Restart)
+	south.waitUntilCurrent()
+	south.expectSuccess("cluster", "promote")
+	waitUntil(t, func() error {
+		_, err := south.runCommand("export", "--archive", archivePath, "--as-of=latest")
+		return err
+	})
 }
 
 func TestContinuousBackupOfEachSiteHasTheOthersCommits(t *testing.T) {

@@ -101,6 +101,7 @@ func (f follower) replicateTo(ctx context.Context, target *Cluster, layout *wire
 	if err != nil {
 		return err
 	}
+	started.isFollower = true
 	return started.run(ctx)
 }
 

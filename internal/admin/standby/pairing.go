@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
@@ -34,6 +35,9 @@ func Initialize(ctx context.Context, target, primary *Cluster, discardsData bool
 		if err := target.storePrimary(ctx, layout, primaryLayout.DescribeAsRemote()); err != nil { // its addresses may have changed
 			return err
 		}
+		if err := primary.storeFormerAddresses(ctx, primaryLayout, layout); err != nil {
+			return err
+		}
 		return controlStore{Cluster: target, pairing: layout.ClusterRole.Pairing}.createControl(ctx)
 	case !discardsData && isRetired:
 		return fmt.Errorf("%s; add --discard-data to replace its objects with those of cluster %016x", layout.DescribeRefusal(), primary.ID)
@@ -51,6 +55,19 @@ func Initialize(ctx context.Context, target, primary *Cluster, discardsData bool
 		return err
 	}
 	return controlStore{Cluster: target, pairing: layout.ClusterRole.Pairing}.createControl(ctx)
+}
+
+// storeFormerAddresses updates the addresses by which a follower of the primary with layout finds its standby, if that is its
+// former primary. It leaves the role alone while a fence or a switch is in progress.
+func (c *Cluster) storeFormerAddresses(ctx context.Context, layout, standbyLayout *wire.Layout) error {
+	last, standby := layout.ClusterRole.GetSuccession(), standbyLayout.DescribeAsRemote()
+	if last.GetFormer().GetId() != standby.Id || slices.Equal(last.Former.Addresses, standby.Addresses) || len(last.ListUnfenced()) > 0 || layout.RefusesWrites() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, contactTimeout)
+	defer cancel()
+	_, err := c.changeRole(ctx, layout, func(change *wire.ClusterRoleChange) { change.Role.Succession.Former.Addresses = standby.Addresses })
+	return err
 }
 
 func (c *Cluster) startPairing(ctx context.Context, layout *wire.Layout, pairing *wire.Pairing) (*wire.Layout, error) {

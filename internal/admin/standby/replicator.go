@@ -29,6 +29,8 @@ type replicator struct {
 	report   func(message string)
 	progress *progressTracker
 	primary  *Cluster // during replicateUntilError
+	// isFollower is false in a planned switch, whose pause a change of the primary's role would outdate.
+	isFollower bool
 }
 
 // startReplicator takes the standby over, unless that is sealed.
@@ -263,7 +265,11 @@ func (r *replicator) updatePairing(ctx context.Context) error {
 	}
 	primary := primaryLayout.DescribeAsRemote()
 	primary.Unfenced = append(primary.Unfenced, successors...)
-	return r.store.storePrimary(ctx, layout, primary)
+	if err := r.store.storePrimary(ctx, layout, primary); err != nil || !r.isFollower {
+		return err
+	}
+	_ = r.primary.storeFormerAddresses(ctx, primaryLayout, layout) // replication does not need it, and the next call repeats it
+	return nil
 }
 
 // reportSuccessors lets the lag grow from the first promotion of successors, although the standby still has all of its primary's feed.
