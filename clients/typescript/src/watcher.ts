@@ -14,6 +14,9 @@ import * as wire from "./wire.js";
 const keepaliveMs = 1000;
 /** Half the server's window: how far consumed frames may run ahead of the last report. */
 const reportedPositions = 32n;
+/** See internal/client/txn/watch_load.go. */
+const maxConcurrentScans = 64;
+const maxScanRoundBytes = 1 << 20;
 const watchBackoff = { firstMs: 50, limitMs: 1000 };
 
 /** A watch on one connection. */
@@ -239,12 +242,22 @@ export class Watcher implements AsyncIterable<Frame> {
       if (items.length === 0) throw new QGraphError("protocol", "the server answered a read with none of the requested items");
       if (!addPage(items)) return false;
     }
-    for (const prefix of this.#request.prefixes.filter((prefix) => copies.missing.hasShardOf(prefix))) {
-      for (let start = scanStarts.get(prefix) ?? prefix, end = findPrefixEnd(prefix); start !== end; ) {
-        const page = await requester.scan(findShard(prefix, copies.shardCount), start, end, Infinity);
-        scanStarts.set(prefix, (start = page.range.end));
-        if (!addPage(page.items)) return false;
-      }
+    const isUnfinished = (prefix: string) => scanStarts.get(prefix) !== findPrefixEnd(prefix);
+    const remaining = this.#request.prefixes.filter((prefix) => copies.missing.hasShardOf(prefix) && isUnfinished(prefix));
+    for (let scanCount = 1; remaining.length > 0; ) {
+      const round = remaining.splice(0, scanCount);
+      let byteCount = 0;
+      const scans = round.map(async (prefix) => {
+        const page = await requester.scan(findShard(prefix, copies.shardCount), scanStarts.get(prefix) ?? prefix, findPrefixEnd(prefix), Infinity);
+        scanStarts.set(prefix, page.range.end);
+        for (const { key, content } of page.items) byteCount += key.length + content.length;
+        addPage(page.items);
+      });
+      await Promise.allSettled(scans); // no page may arrive after a later frame has discarded the reads of its shard
+      await Promise.all(scans);
+      if (subscription.isReportDue(subscription.receivedPosition)) return false;
+      remaining.unshift(...round.filter(isUnfinished));
+      scanCount = byteCount > maxScanRoundBytes ? Math.ceil(scanCount / 2) : Math.min(2 * scanCount, maxConcurrentScans);
     }
     return true;
   }

@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"sync"
 
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
@@ -15,7 +16,17 @@ func (s *Session) Watch(ctx context.Context, options txn.WatchOptions) (*txn.Wat
 	runner := &backgroundRunner{results: make(chan error, 1)}
 	runner.lifetime, runner.cancel = context.WithCancel(context.Background())
 	watcher.SetStepRunner(runner)
+	watcher.SetConcurrentRunner(RunConcurrently)
 	return watcher, nil
+}
+
+// RunConcurrently is a txn.ConcurrentRunner with a goroutine per call.
+func RunConcurrently(count int, function func(index int)) {
+	var calls sync.WaitGroup
+	for index := range count {
+		calls.Go(func() { function(index) })
+	}
+	calls.Wait()
 }
 
 // backgroundRunner implements txn.StepRunner with a goroutine per step.

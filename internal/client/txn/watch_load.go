@@ -11,6 +11,19 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
+// A load scans one page of each of several prefixes at once. That number starts at 1, and doubles up to
+// maxConcurrentScans while the pages of a round have at most maxScanRoundBytes together.
+const (
+	maxConcurrentScans = 64
+	maxScanRoundBytes  = 1 << 20
+)
+
+// ConcurrentRunner calls function with each index below count, and returns once all calls have.
+type ConcurrentRunner func(count int, function func(index int))
+
+// SetConcurrentRunner must precede Next. Without it, a load sends one request at a time.
+func (w *Watcher) SetConcurrentRunner(runner ConcurrentRunner) { w.runConcurrently = runner }
+
 // errLoadPaused interrupts a load between two responses, so that the watcher consumes its frames. The session server
 // would otherwise drop the backlog, and request the same load again.
 var errLoadPaused = errors.New("qgraph: the watch must report its position before its load continues")
@@ -34,12 +47,8 @@ func (w *Watcher) loadMissingObjects(reader *Tx) error {
 	if err := w.loadKeys(reader); err != nil {
 		return err
 	}
-	for _, prefix := range w.options.Prefixes {
-		if w.copies.missing.containsShardOf(prefix) {
-			if err := w.scanPrefix(reader, prefix); err != nil {
-				return err
-			}
-		}
+	if err := w.scanPrefixes(reader); err != nil {
+		return err
 	}
 	w.copies.addLoaded(w.load.items)
 	if len(w.options.Prefixes) > 0 { // a read caches its items itself, but a scan does not
@@ -75,31 +84,67 @@ func (w *Watcher) loadKeys(reader *Tx) error {
 	})
 }
 
-// scanPrefix reads the remaining pages of prefix. It omits the keys that loadKeys has read.
-func (w *Watcher) scanPrefix(reader *Tx, prefix string) error {
-	load := &w.load
+// scanPrefixes reads the remaining pages of the prefixes of the missing shards.
+func (w *Watcher) scanPrefixes(reader *Tx) error {
+	isScanned := func(prefix string) bool { return w.load.scanStarts[prefix] >= keyspace.FindPrefixEnd(prefix) }
+	remaining := slices.DeleteFunc(slices.Clone(w.options.Prefixes), func(prefix string) bool {
+		return !w.copies.missing.containsShardOf(prefix) || isScanned(prefix)
+	})
+	for scanCount := 1; len(remaining) > 0; {
+		round := remaining[:min(scanCount, len(remaining))]
+		byteCount, err := w.scanNextPages(reader, round)
+		if err = cmp.Or(err, w.pauseIfReportIsDue()); err != nil {
+			return err
+		}
+		unfinished := slices.DeleteFunc(round, isScanned)
+		remaining = remaining[len(round)-len(unfinished):]
+		copy(remaining, unfinished)
+		if byteCount > maxScanRoundBytes {
+			scanCount = max(scanCount/2, 1)
+		} else if w.runConcurrently != nil {
+			scanCount = min(2*scanCount, maxConcurrentScans)
+		}
+	}
+	return nil
+}
+
+// scanNextPages adds the next page of each of prefixes to w.load, also if another fails. It omits the keys that loadKeys has read.
+func (w *Watcher) scanNextPages(reader *Tx, prefixes []string) (byteCount int, err error) {
+	load, responses, scanErrors := &w.load, make([]*wire.Response, len(prefixes)), make([]error, len(prefixes))
+	scanPage := func(scanner *Tx, index int) {
+		prefix := prefixes[index]
+		responses[index], scanErrors[index] = scanner.callScan(&wire.ScanRequest{
+			Shard: keyspace.FindShard(prefix, reader.sessionServer.ShardCount), Start: cmp.Or(load.scanStarts[prefix], prefix),
+			End: keyspace.FindPrefixEnd(prefix), Limit: keyspace.MaxKeysPerRead, ThroughSessionServer: true,
+		})
+	}
+	if len(prefixes) == 1 {
+		scanPage(reader, 0)
+	} else {
+		w.runConcurrently(len(prefixes), func(index int) {
+			scanner := w.newReader(reader.ctx, reader.sessionServer)
+			defer scanner.releaseMemory()
+			scanPage(scanner, index)
+		})
+	}
 	if load.scanStarts == nil {
 		load.scanStarts = map[string]string{}
 	}
-	shard, end := keyspace.FindShard(prefix, reader.sessionServer.ShardCount), keyspace.FindPrefixEnd(prefix)
-	for start := cmp.Or(load.scanStarts[prefix], prefix); start < end; start = load.scanStarts[prefix] {
-		request := &wire.ScanRequest{Shard: shard, Start: start, End: end, Limit: keyspace.MaxKeysPerRead, ThroughSessionServer: true}
-		response, err := reader.callScan(request)
-		if err != nil {
-			return err
+	for index, response := range responses {
+		if scanErrors[index] != nil {
+			continue
 		}
 		for _, item := range response.Items {
+			byteCount += len(item.Key) + len(item.Content)
 			if _, isListed := slices.BinarySearch(w.options.Keys, item.Key); !isListed {
 				load.items = append(load.items, item)
 			}
 		}
-		if load.scanStarts[prefix] = response.Range.End; len(load.items) > keyspace.MaxReadObjects {
-			*load = watchLoad{}
-			return fmt.Errorf("%w: the watch covers more than %d objects", ErrTooLarge, keyspace.MaxReadObjects)
-		}
-		if err := w.pauseIfReportIsDue(); err != nil {
-			return err
-		}
+		load.scanStarts[prefixes[index]] = response.Range.End
 	}
-	return nil
+	if len(load.items) > keyspace.MaxReadObjects {
+		*load = watchLoad{}
+		return 0, fmt.Errorf("%w: the watch covers more than %d objects", ErrTooLarge, keyspace.MaxReadObjects)
+	}
+	return byteCount, cmp.Or(scanErrors...)
 }

@@ -22,7 +22,8 @@ type scriptedHub struct {
 	keys    []string // of the objects, sorted
 	version uint64   // of every object
 	// beforePage is called with the number of each read and scan.
-	beforePage func(pageNumber int)
+	beforePage      func(pageNumber int)
+	runConcurrently ConcurrentRunner // may be nil
 
 	opened                                     *wire.WatchRequest
 	position, reportedPosition, reloadPosition uint64
@@ -82,6 +83,10 @@ func (h *scriptedHub) answerPage(request *wire.Request) *wire.Response {
 	if scan == nil {
 		return &wire.Response{Items: []*wire.Item{{Key: request.GetRead().Keys[0], Version: h.version}}}
 	}
+	return h.scanKeys(scan)
+}
+
+func (h *scriptedHub) scanKeys(scan *wire.ScanRequest) *wire.Response {
 	start, _ := slices.BinarySearch(h.keys, scan.Start)
 	end, _ := slices.BinarySearch(h.keys, scan.End)
 	response := &wire.Response{Range: &wire.RangeRead{Start: scan.Start, End: scan.End}}
@@ -102,6 +107,7 @@ func (h *scriptedHub) requireFirstFrame(t *testing.T, options WatchOptions) *Wat
 	if err != nil {
 		t.Fatal(err)
 	}
+	watcher.SetConcurrentRunner(h.runConcurrently)
 	frame, err := watcher.Next(t.Context())
 	isCurrent := func(object Object, key string) bool { return object.Key == key && object.version == h.version }
 	if err != nil || !slices.EqualFunc(frame.Objects, h.keys, isCurrent) {
@@ -138,6 +144,49 @@ func TestReloadDuringALoadDiscardsItsEarlierReads(t *testing.T) {
 			}
 		}
 		hub.requireFirstFrame(t, options)
+	}
+}
+
+// countingRunner counts the round trips that concurrent calls would save.
+type countingRunner struct{ savedCount, maxFunctionCount int }
+
+func (r *countingRunner) runConcurrently(count int, function func(index int)) {
+	r.savedCount, r.maxFunctionCount = r.savedCount+count-1, max(r.maxFunctionCount, count)
+	for index := range count {
+		function(count - 1 - index)
+	}
+}
+
+// Every 300th request is refused, and the prefix {1} has three pages.
+func TestLoadScansPrefixesConcurrentlyUnlessTheirPagesAreLarge(t *testing.T) {
+	prefixes := listTaggedKeys(1000)
+	for valueBytes, expectedMaxCount := range map[int]int{0: maxConcurrentScans, maxScanRoundBytes: 1} {
+		hub := newScriptedHub(t, append(listNumberedKeys("{1}/", 2*keyspace.MaxKeysPerRead), prefixes...))
+		runner, content := new(countingRunner), encodeContent(make([]byte, valueBytes), nil)
+		if valueBytes > 0 {
+			hub.keys = hub.keys[:8]
+		}
+		hub.runtime.intercept = func(request *wire.Request) (*wire.Response, error) {
+			if request.GetScan() == nil {
+				return hub.answerRequest(request)
+			} else if len(hub.runtime.requests)%300 == 0 {
+				return &wire.Response{Failure: &wire.Failure{Code: wire.Code_CODE_OVERLOADED, IsSaturated: true}}, nil
+			}
+			response := hub.scanKeys(request.GetScan())
+			for _, item := range response.Items {
+				item.Content = content
+			}
+			return response, nil
+		}
+		options := WatchOptions{Prefixes: prefixes}
+		if hub.runConcurrently = runner.runConcurrently; valueBytes > 0 {
+			options.Prefixes = hub.keys
+		}
+		hub.requireFirstFrame(t, options)
+		if roundTripCount := len(hub.runtime.requests) - runner.savedCount; roundTripCount > 60 || max(runner.maxFunctionCount, 1) != expectedMaxCount {
+			t.Errorf("values of %d bytes: %d round trips with up to %d scans, expected at most 60 with up to %d",
+				valueBytes, roundTripCount, runner.maxFunctionCount, expectedMaxCount)
+		}
 	}
 }
 

@@ -100,7 +100,8 @@ type Watcher struct {
 	isClosed  atomic.Bool
 	isCurrent atomic.Bool
 
-	stepRunner StepRunner // may be nil
+	stepRunner      StepRunner       // may be nil
+	runConcurrently ConcurrentRunner // may be nil
 
 	// Only Next uses these, and no step.
 	isStepRunning      bool

@@ -132,3 +132,18 @@ func TestPendingCancellationOfAKeyHasADocumentedCode(t *testing.T) {
 		}
 	}
 }
+
+// emptyScanRuntime answers every request with a page without objects.
+type emptyScanRuntime struct{ txn.Runtime }
+
+func (emptyScanRuntime) Call(context.Context, *wire.Request, txn.CallOptions) (*wire.Response, bool, error) {
+	return &wire.Response{Range: &wire.RangeRead{}}, true, nil
+}
+
+func TestEmptyPageIsProgressOfALoad(t *testing.T) {
+	share := &watchCharge{budget: &watchBudget{limitBytes: testLimitBytes}}
+	_, _, err := callRuntime{emptyScanRuntime{}}.Call(context.WithValue(t.Context(), chargeKey{}, share), scanRequest, txn.CallOptions{})
+	if count := share.responseCount.Load(); err != nil || count != 1 {
+		t.Errorf("got %v and %d responses, expected nil and 1", err, count)
+	}
+}

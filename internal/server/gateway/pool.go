@@ -47,7 +47,7 @@ func (r callRuntime) Call(ctx context.Context, request *wire.Request, options tx
 		byteCount += len(item.Key) + len(item.Content)
 	}
 	// The items of a commit's response are versions, and no limit may turn that success into an error.
-	if err == nil && request.GetCommit() == nil && (byteCount > 0 || request.GetWatch() != nil) {
+	if err == nil && request.GetCommit() == nil && (byteCount > 0 || request.GetWatch() != nil || response.Range != nil) {
 		err = ctx.Value(chargeKey{}).(responseCharger).chargeResponse(request, byteCount)
 	}
 	return response, sent, err

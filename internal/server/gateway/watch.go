@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	qgraphv1 "github.com/dalmoor-freight/qgraph/api/v1"
+	"github.com/dalmoor-freight/qgraph/internal/client/session"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/net/auth"
 )
@@ -57,6 +58,7 @@ func (g *Gateway) runWatcher(
 		return err
 	}
 	defer watcher.Close()
+	watcher.SetConcurrentRunner(session.RunConcurrently)
 	progress := &watchProgress{isCurrent: watcher.IsCurrent, share: share}
 	go func() { cancel(progress.detectStall(ctx)) }()
 	for {
