@@ -6,6 +6,8 @@ import type { Request, Response } from "./wire.js";
 // This is a port of internal/client/txn/admission.go and admission_default.go, which explain the constants.
 const initialLimit = 64;
 const unstatedLimit = 1024;
+/** A server may grant more, but refuses a client's requests beyond 4,096 (R4). */
+const maxLimit = 3072;
 const sequenceModulus = 1 << 14;
 const limitLifetimeMs = 25;
 const silenceTimeoutMs = 100;
@@ -204,13 +206,13 @@ export class Admission {
   }
 
   #setLimit(nowMs: number, limit: number): void {
-    this.#limit = Math.min(limit, 2 * this.#limit);
+    this.#limit = Math.min(limit, 2 * this.#limit, maxLimit);
     this.#limitSetAtMs = nowMs;
   }
 
   /** Without responses, the running transactions wait for a failover or for each other. */
   #raiseLimitIfSilent(nowMs: number): void {
     const silenceMs = Math.min(nowMs - this.#limitSetAtMs, this.#getOldestWaitMs(nowMs));
-    if (silenceMs >= silenceTimeoutMs && nowMs >= this.#saturatedUntilMs) this.#setLimit(nowMs, Math.min((this.#limit * 3) >> 1, maxQueueLength));
+    if (silenceMs >= silenceTimeoutMs && nowMs >= this.#saturatedUntilMs) this.#setLimit(nowMs, (this.#limit * 3) >> 1);
   }
 }

@@ -72,7 +72,7 @@ export class Runner<T> implements TransactionState {
   async #prepareRerun(run: Run, error: unknown): Promise<void> {
     if (error === grantSignal) return;
     if (this.member) this.#leaveBatch(this.member, run, error);
-    else if (error === waitSignal) return this.requester.waitWithoutSlot(this.#waitForChange(run.reads));
+    else if (error === waitSignal) return this.#waitForChange(run.reads);
     else if (error !== conflictSignal) {
       // A stale copy may have named the unavailable key, and would otherwise fail every later transaction too.
       if (hasCode(error, "unavailable")) run.reads.dropCachedCopies();
@@ -188,25 +188,33 @@ export class Runner<T> implements TransactionState {
   async #waitForChange(reads: ReadSet): Promise<void> {
     this.locker.releaseLock();
     this.view?.releaseLease();
-    try {
-      for (let validationCount = 0; ; validationCount++) await this.#validateAndSleep(reads, validationCount);
-    } catch (error) {
-      if (error !== conflictSignal) throw error;
+    for (let validationCount = 0; ; validationCount++) {
+      try {
+        await this.#validateAndSleep(reads, validationCount);
+      } catch (error) {
+        if (error === conflictSignal) return this.#forgetFailures();
+        if (!hasCode(error, "overloaded")) throw error;
+        this.requester.slot?.finish(); // the transaction is asleep, so a refusal only delays it
+        await this.requester.deadline.sleep(drawDelayMs(waitBackoff, validationCount));
+      }
     }
-    this.#forgetFailures();
   }
 
   /**
    * Throws conflictSignal if reads is stale, and otherwise returns once it may have become so. waitBackoff limits the
-   * rate of validations after spurious wake-ups, and if the server accepts no wait.
+   * rate of validations after spurious wake-ups, and if the server accepts no wait. One commit may wake every wait of a
+   * client, so a validation needs a slot, which the rerun takes over.
    */
   async #validateAndSleep(reads: ReadSet, validationCount: number): Promise<void> {
     const { requester } = this;
+    requester.slot?.finish();
+    requester.slot &&= await requester.slot.admission.admit(requester.deadline, Infinity);
     const sessionServer = await requester.getSessionServer();
     const wait = drawRandom() | 1n;
     sessionServer.waits.set(wait, () => {});
     try {
       const response = await requester.call({ case: "validate", value: { parts: reads.buildParts().build(), wait } });
+      requester.slot?.finish();
       requester.outage.reset(); // a wait may outlast any number of failovers
       const hasWait = response.hasWait && !requester.detour; // only the loss of the session server would be noticed
       if (validationCount > 0 || !hasWait) await requester.deadline.sleep(drawDelayMs(waitBackoff, validationCount));

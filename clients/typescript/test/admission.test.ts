@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { create } from "@bufbuild/protobuf";
-import { Admission } from "../dist/admission.js";
+import { Admission, type Slot } from "../dist/admission.js";
 import { Deadline } from "../dist/deadline.js";
 import { checkMaxQueueDelay, chooseMaxQueueDelayMs } from "../dist/queuedelay.js";
 import { ResponseSchema } from "../dist/wire.js";
@@ -89,4 +89,18 @@ test("by default an overload that lasts for a second keeps the queue short", asy
   }
   await Promise.all(transactions);
   assert.ok(waitsMs.at(-1)! <= 250, `the last transaction waited ${waitsMs.at(-1)} ms, expected at most 250`);
+});
+
+test("fewer transactions run than a server accepts requests, whatever it grants", async (context) => {
+  let nowMs = 0;
+  context.mock.method(performance, "now", () => nowMs);
+  const admission = new Admission(false);
+  for (; nowMs < 500; nowMs += 25) admission.obeyLimit(create(ResponseSchema, { transactionLimit: 60_000 }), 0);
+  const slots: Slot[] = [];
+  const admissions = Array.from({ length: 4096 }, async () => slots.push(await admission.admit(deadline, undefined)));
+  await new Promise((resolve) => setImmediate(resolve));
+  const runningCount = slots.length;
+  for (const slot of slots) slot.finish();
+  await Promise.all(admissions);
+  assert.ok(runningCount > 2048 && runningCount < 4096, `${runningCount} transactions ran at once`);
 });

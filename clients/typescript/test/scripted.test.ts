@@ -88,6 +88,13 @@ for (const options of [{ keys: taggedKeys }, { prefixes: taggedKeys }]) {
   });
 }
 
+test("a load scans prefixes concurrently", async (context) => {
+  let batchCount = 0;
+  const { address } = await startServer(context, (send, socket) => (socket.on("message", () => batchCount++), createHub(send, { pageCount: 0 })));
+  for await (const _ of (await connect(context, address)).watch({ prefixes: taggedKeys })) break;
+  assert.ok(batchCount < taggedKeys.length / 2, `the load took ${batchCount} round trips`);
+});
+
 test("a nested prefix is not loaded again", async (context) => {
   const state = { pageCount: 0 };
   await readFirstFrame(context, { prefixes: ["{a}/open/", "{a}/", "{a}/sent/", "{b}"] }, state);
@@ -295,6 +302,16 @@ test("the failovers during one wait do not add up to an outage", async (context)
   });
   const client = await connect(context, address, { pingTimeoutMs: 2000, cacheBytes: 0 });
   await client.update(async (tx) => (await tx.get("a"), validationCount > 6 || tx.wait()));
+});
+
+test("a wait outlasts the refusals of its validation", async (context) => {
+  let validationCount = 0;
+  const { address } = await startServer(context, () => (operation) => {
+    if (operation.case !== "validate" || operation.value.wait === 0n) return answerRead(operation);
+    return createFailure(++validationCount > 4 ? wire.Code.STALE : wire.Code.OVERLOADED);
+  });
+  const client = await connect(context, address, { cacheBytes: 0 });
+  await client.update(async (tx) => (await tx.get("a"), validationCount > 4 || tx.wait()));
 });
 
 test("refusals to wait for a leader count as an outage", async (context) => {

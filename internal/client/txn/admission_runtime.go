@@ -151,6 +151,16 @@ func (t *admissionTicket) resumeSlot() {
 	}
 }
 
+// waitForSlot follows releaseSlot, and queues like a new transaction. It does nothing with an Options.Slot.
+func (t *Tx) waitForSlot() error {
+	if t.externalSlot != nil {
+		return nil
+	}
+	slot, err := t.admission.admit(t.ctx, t.clock, queuedelay.Unlimited)
+	t.admission.release(t.clock, t.slot.Swap(slot))
+	return err
+}
+
 // getAdmission returns the admission of a transaction. Background transactions have one of their own, so that they
 // never delay the client's others.
 func (e *Engine) getAdmission(options *Options) *admission {

@@ -25,6 +25,8 @@ const (
 	outlierFactor = 2
 	// minWindowLimit absorbs the random bursts of a client whose share of a server is about one transaction.
 	minWindowLimit = 4
+	// maxLimitPerServer applies to higher grants, because a server refuses a client's requests beyond 4,096 (R4).
+	maxLimitPerServer = 3072
 	// medianLifetime is the time between two computations of the median grant of several servers.
 	medianLifetime = limitLifetime / 5
 	// A server's fraction of the responses is measured over about this many responses per server.
@@ -106,7 +108,7 @@ func (g *grantTable) recordGrant(now time.Duration, server Destination, response
 		g.updateMedianLocked(now)
 	}
 	g.updateWindowLocked(now, grant)
-	return g.medianLimit, g.isMedianSaturated || g.isMostSaturated
+	return min(g.medianLimit, maxLimitPerServer*int64(len(g.grants))), g.isMedianSaturated || g.isMostSaturated
 }
 
 // ageGrantsLocked forgets the silent servers, and the older responses of the others.

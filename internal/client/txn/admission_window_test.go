@@ -26,3 +26,14 @@ func TestBusySessionServerLimitsTheClientAndAnotherServerOnlyItsWindow(t *testin
 		}
 	}
 }
+
+func TestLimitStaysBelowTheRequestsThatServersAccept(t *testing.T) {
+	const requestsPerClient = 4096
+	var grants grantTable
+	for serverCount := int64(1); serverCount <= 3; serverCount++ {
+		limit, _ := grants.recordGrant(0, Destination{Server: uint32(serverCount)}, &wire.Response{TransactionLimit: 60_000})
+		if expected := serverCount * requestsPerClient; limit >= expected || limit <= expected/2 {
+			t.Errorf("the limit with %d servers is %d, expected a little under %d", serverCount, limit, expected)
+		}
+	}
+}

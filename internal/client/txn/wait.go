@@ -43,6 +43,11 @@ func (t *Tx) waitForChange() error {
 		if err := t.validateAndSleep(validationCount); errors.Is(err, errConflict) {
 			t.retries = retryState{}
 			return nil
+		} else if errors.Is(err, ErrOverloaded) { // the transaction is asleep, so a refusal only delays it
+			t.releaseSlot()
+			if err = t.engine.backOff(t.ctx, waitBackoff, validationCount); err != nil {
+				return err
+			}
 		} else if err != nil {
 			return err
 		}
@@ -51,7 +56,11 @@ func (t *Tx) waitForChange() error {
 
 // validateAndSleep returns errConflict if the read set is stale, and otherwise nil once it may have become so.
 // waitBackoff limits the rate of validations after spurious wake-ups, and if the server accepts no wait.
+// One commit may wake every wait of a client, so a validation needs a slot, which the rerun takes over.
 func (t *Tx) validateAndSleep(validationCount int) error {
+	if err := t.waitForSlot(); err != nil {
+		return err
+	}
 	sessionServer, err := t.waitForSessionServer()
 	if err != nil {
 		return err
@@ -64,6 +73,7 @@ func (t *Tx) validateAndSleep(validationCount int) error {
 	if err != nil {
 		return err
 	}
+	t.releaseSlot()
 	hasWait := response.HasWait && t.retries.detour == "" // only the loss of the session server would be noticed
 	if validationCount > 0 || !hasWait {
 		err = t.engine.backOff(t.ctx, waitBackoff, validationCount)

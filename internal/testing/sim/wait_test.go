@@ -7,6 +7,7 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
 )
 
 // waitKind is a read, and a write that changes its result from false to true.
@@ -69,6 +70,43 @@ func TestWaitIgnoresAMoveAndIsWokenOnTheNewShard(t *testing.T) {
 		if c.expectCommits(write, maxDelay); !waiting.isFinished || runCount != 2 {
 			t.Errorf("group %d: %v after the write began, isFinished is %t after %d runs; expected true after 2", group, maxDelay, waiting.isFinished, runCount)
 		}
+	}
+}
+
+func TestCommitWakesMoreWaitsThanAClientMayHaveRequests(t *testing.T) {
+	t.Parallel()
+	const key, requestLimit, waitCount = "signal", 256, 1000
+	s := newSimulation(1, nil)
+	configureTwoSites(&s.config)
+	configureSize(3, 1, 2)(&s.config)
+	s.config.limits, s.config.latencySpread = node.DefaultLimits(1<<30), 1
+	s.config.limits.RequestsPerClient = requestLimit
+	t.Cleanup(s.stopTasks)
+	s.startCluster()
+	s.waitForConvergence()
+	s.mustCommit(t, func(tx *txn.Tx) error { return tx.Put(key, nil) })
+	kind, waiter, successCount := waitKinds["body"], s.addClient(0), 0
+	var lastError error
+	for range waitCount {
+		s.startTask(func(running *task) {
+			err := waiter.engine.Run(running, txn.Options{ReadOnly: true}, func(tx *txn.Tx) error {
+				if isSet, err := kind.read(tx, key); isSet || err != nil {
+					return err
+				}
+				return tx.Wait()
+			})
+			if err != nil {
+				lastError = err
+			} else {
+				successCount++
+			}
+		})
+		s.runFor(time.Millisecond)
+	}
+	s.runFor(time.Second)
+	s.mustCommit(t, func(tx *txn.Tx) error { return kind.write(tx, key) })
+	if s.runFor(5 * time.Second); successCount != waitCount {
+		t.Errorf("%d of %d waits have returned nil; the last error is %v", successCount, waitCount, lastError)
 	}
 }
 
