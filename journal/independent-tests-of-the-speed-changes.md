@@ -35,7 +35,7 @@ Two model-run tests used separate processes on one busy machine. Each value list
 | A stale hint to a shard that loses its majority | Suspected | 36 of 36 watches and live queries opened within 0.2 s. A build from before the [fix](opening-a-watch-of-a-group.md) stalled two for the test's 12 s. |
 
 - **A client that only watches leaves a paused server later.** Its longest gap between frames rose from 1.2 to 1.4 s, and with two paused servers to 2.4 s.
-- **12,000 waits for one key** all ended within 1 s of the write, in 16 rounds, of which 9 had a crash. In one of those, 452 ended with `ErrOverloaded`; on add44365 none did. With 24,000 waits, up to 5,000 exceed the server's limit of requests in both versions.
+- **12,000 waits for one key** all ended within 1 s of the write, in 16 rounds, of which 9 had a crash. In one of those, 452 ended with `ErrOverloaded`; on add44365 none did. With 24,000 waits, up to 5,000 exceed the server's limit of requests in both versions. That is [fixed](woken-waits-failed-as-overloaded.md).
 - **A read with a stale hint can fail,** in add44365 too. That [bug is open](read-with-a-stale-hint-fails.md).
 
 ## Admission and calls
