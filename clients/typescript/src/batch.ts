@@ -1,8 +1,9 @@
 import { formatAttempt } from "./attempt.js";
+import { findViolation } from "./batch_bounds.js";
 import { commitRun, type Committable } from "./commit.js";
 import type { Connection } from "./connection.js";
 import { Deadline } from "./deadline.js";
-import { conflictSignal, leftBatchSignal, PendingError, QGraphError } from "./errors.js";
+import { BoundError, conflictSignal, leftBatchSignal, PendingError, QGraphError } from "./errors.js";
 import type { AdvisoryLock, Locker } from "./lock.js";
 import { MemberChanges } from "./member_changes.js";
 import { ProvisionalVersion } from "./provisional_version.js";
@@ -17,8 +18,11 @@ import { WriteSet } from "./writeset.js";
 /** A commit time is a microsecond, followed by this many bits that break ties. */
 const depthBits = 10n;
 
-/** "failed" is any failure but a conflict. */
-type Outcome = "committed" | "cancelled" | "conflicted" | "failed";
+/** The members of a batch that a counter's bound has refused join another, unless they have had this many grants. */
+const maxRefusedGrants = 2;
+
+/** "refused" is the violation of a counter's bound, and "failed" any other failure but a conflict. */
+type Outcome = "committed" | "cancelled" | "conflicted" | "refused" | "failed";
 
 /** One transaction's request for an advisory lock, and then its part in a batch. */
 export class Member {
@@ -62,6 +66,9 @@ export class Member {
   async finish(run: Run, keepsWrites: boolean): Promise<void> {
     const batch = this.batch!;
     const { requester } = this.locker.state;
+    const checkedAdds = keepsWrites ? this.locker.table.checkedCounters.listAdds(run) : [];
+    const violation = checkedAdds.length > 0 ? await findViolation(run, checkedAdds) : undefined;
+    keepsWrites &&= !violation;
     if (batch.hasUsedReplaceableVersion(run, keepsWrites)) {
       // A writer would probably leave the next batch too, while the losers of a compare-and-set all finish in it.
       this.locker.runsAlone ||= keepsWrites;
@@ -75,10 +82,12 @@ export class Member {
       const attempt = this.leave();
       if (batch.outcome !== "committed") throw attempt ? new PendingError(attempt, error) : error;
     }
+    if (batch.outcome === "committed" && violation) throw violation;
     if (batch.outcome === "committed") return;
     const attempt = this.leave();
     if (attempt) throw new PendingError(attempt, batch.pendingCause);
-    if (batch.outcome === "failed") this.locker.runsAlone = true; // after any failure but a conflict, members run alone (M3)
+    if (batch.outcome === "refused") this.locker.runsAlone ||= this.locker.grantCount >= maxRefusedGrants;
+    if (batch.outcome === "failed") this.locker.runsAlone = true; // after any other failure, members run alone (M3)
     if (batch.outcome === "conflicted") {
       requester.conflictCount++;
       requester.refusals = batch.reads.state.requester.refusals;
@@ -246,6 +255,10 @@ export class Batch implements Committable {
       this.#finish("committed");
     } catch (error) {
       if (error instanceof PendingError) this.pendingCause = error.cause;
+      if (error instanceof BoundError) {
+        this.reads.state.locker.table.checkedCounters.recordRefusal(error);
+        return this.#finish("refused");
+      }
       const hasConflicted = this.reads.state.requester.conflictCount > 0;
       this.#finish(error !== conflictSignal ? "failed" : hasConflicted ? "conflicted" : "cancelled");
     }

@@ -87,3 +87,23 @@ test("an update that reads a hot object gets its bound violation", async (contex
   };
   await assert.rejects(client.update(overload), { code: "bound" });
 });
+
+test("adds that violate a bound fail within their batches", async (context) => {
+  await client.update((tx) => tx.put("capacity", "0"));
+  const spy = context.mock.method(Connection.prototype, "call");
+  const isCheckedBatch = ({ isBatch, parts }: Commit) => isBatch && parts.some(({ reads }) => reads.some(({ counter }) => counter === "load"));
+  const addLoad = async (tx: Transaction, delta: number) => {
+    tx.putJson("capacity", (await tx.getJson<number>("capacity")) + 1);
+    tx.add("capacity", "load", delta, { max: 1_000_000 });
+  };
+  let commitCount = 0;
+  for (let roundCount = 1; !spy.mock.calls.flatMap((call) => findCommit(call.arguments[0]) ?? []).some(isCheckedBatch); roundCount++) {
+    assert.ok(roundCount <= 100, "no batch has read the counter");
+    const deltas = [1, 1, 2_000_000, 1, 1, 1, 2_000_000, 1];
+    const codes = await Promise.all(deltas.map((delta) => client.update((tx) => addLoad(tx, delta)).then(() => "", (error: { code: string }) => error.code)));
+    assert.deepEqual(codes, deltas.map((delta) => (delta === 1 ? "" : "bound")));
+    commitCount += 6;
+  }
+  const stored = await client.view(async (tx) => [await tx.getJson<number>("capacity"), Number(await tx.getCounter("capacity", "load"))]);
+  assert.deepEqual(stored, [commitCount, commitCount]);
+});

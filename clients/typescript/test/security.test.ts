@@ -93,7 +93,19 @@ test("a range right covers the queries, watches and objects of one depot", async
   await frames.return?.();
   await assert.rejects(dispatcher.view((tx) => tx.get("shipment/2")), denied);
 
-  // So does one that is back before the view's validation.
+  // A view drops the copy of an object that has left, and needs one rerun although another leaves during each.
+  const leavingKeys = ["shipment/5", "shipment/6", "shipment/7"];
+  for (const key of leavingKeys) await setDepot(key, "leeds");
+  const listedKeys = await dispatcher.view(async (tx) => {
+    await tx.get("shipment/1");
+    const page = await tx.query(query);
+    await setDepot(leavingKeys.pop()!, "york");
+    return page.keys;
+  });
+  assert.deepEqual(listedKeys, ["shipment/1", "shipment/5", "shipment/6"]);
+  await setDepot("shipment/5", "york");
+
+  // An object that is back before the view's validation causes a rerun too.
   await setDepot("shipment/4", "leeds");
   let runCount = 0;
   await dispatcher.view(async (tx) => {

@@ -33,13 +33,16 @@ const (
 	batchInDoubt
 	batchCancelled
 	batchConflicted
-	batchFailed // for another reason than a conflict
+	batchRefused // by a counter's bound
+	batchFailed  // for another reason than a conflict
 )
 
 // batchTable has the transactions that wait for a grant. Its mutex also guards every batch and member.
 type batchTable struct {
 	mutex   sync.Mutex
 	waiting map[uint64]*member
+	// checkedCounters has the end of each counter's boundCheckPeriod. Batches share it, so it is replaced and never changed.
+	checkedCounters map[itemName]time.Duration
 }
 
 // member is one request for an advisory lock.
@@ -59,6 +62,8 @@ type batch struct {
 	current   *member // runs its function or, if isCommitting, commits
 	run       run     // between two turns
 	expiresAt time.Duration
+
+	checkedCounters map[itemName]time.Duration // see batchTable
 
 	listsChanges bool // see wire.Commit.Members
 	isCommitting bool
@@ -89,6 +94,7 @@ func (e *Engine) startBatch(lock *heldLock) {
 	b.listsChanges = e.clientTimes.retainsChanges.Load()
 	e.batches.mutex.Lock()
 	defer e.batches.mutex.Unlock()
+	b.checkedCounters = e.batches.checkedCounters
 	for _, id := range lock.Members {
 		if m := e.batches.waiting[id]; m != nil {
 			delete(e.batches.waiting, id)

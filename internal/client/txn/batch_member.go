@@ -44,6 +44,10 @@ func (t *Tx) beginMemberRun() {
 // without keepsWrites adds only its reads (M1).
 func (t *Tx) finishMember(result error, keepsWrites bool) error {
 	defer t.trace.setPhase(t.trace.enterPhase(phaseCommit))
+	if keepsWrites {
+		result = t.checkMemberBounds()
+		keepsWrites = result == nil
+	}
 	if t.hasUsedReplaceableVersion(keepsWrites) && t.runError == nil {
 		// A writer would probably leave the next batch too, while the losers of a compare-and-set all finish in it.
 		isWriter := keepsWrites && len(t.undoLog) > 0
@@ -127,6 +131,8 @@ func (t *Tx) commitBatch(b *batch) {
 		outcome = batchConflicted
 	case errors.Is(err, errConflict) || t.ctx.Err() != nil:
 		outcome = batchCancelled
+	case t.engine.recordRefusedBound(err):
+		outcome = batchRefused
 	}
 	t.releaseLock()
 	t.copies.storeDeferredBodies()
@@ -147,8 +153,10 @@ func (t *Tx) takeOutcome(m *member, result error) error {
 	case b.outcome == batchConflicted:
 		t.retries.conflictCount++
 		t.locking.refusals = b.refusals
+	case b.outcome == batchRefused:
+		t.locking.runsAlone = t.locking.runsAlone || t.locking.grantCount >= maxRefusedGrants
 	case b.outcome == batchFailed:
-		t.locking.runsAlone = true // after any failure but a conflict, members run alone (M3)
+		t.locking.runsAlone = true // after any other failure, members run alone (M3)
 	}
 	return cmp.Or(t.ctx.Err(), errConflict)
 }

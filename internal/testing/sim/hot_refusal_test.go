@@ -87,3 +87,31 @@ func TestUpdateThatReadsAHotObjectGetsNotFoundForAMove(t *testing.T) {
 	t.Parallel()
 	checkRefusalsBesideWriters(t, func(tx *txn.Tx) error { return tx.SetGroup("absent", "group") }, txn.ErrNotFound)
 }
+
+// The counter has room for capacity adds. Each further one must fail, without making the other members of its batch run alone.
+func TestBoundViolationsFailWithinTheirBatches(t *testing.T) {
+	t.Parallel()
+	const workerCount, updatesPerWorker, capacity, maxGrantCount = 32, 20, 200, 160
+	c := startDepotClusterWith(t, 4*time.Millisecond, 5, 1)
+	c.mustCommit(t, rewriteObjects([]string{"depot"}))
+	commitCount, refusalCount := 0, 0
+	for range workerCount {
+		c.startTask(func(running *task) {
+			for range updatesPerWorker {
+				err := (&caller{c.loadClients[0], running, hotTimeout}).Run(txn.Options{}, func(tx *txn.Tx) error {
+					return errors.Join(rewriteObjects([]string{"depot"})(tx), tx.Add("depot", "load", 1, txn.Max(capacity)))
+				})
+				if err == nil {
+					commitCount++
+				} else if errors.Is(err, txn.ErrBound) {
+					refusalCount++
+				}
+			}
+		})
+	}
+	c.advance(10 * time.Second)
+	if grantCount := c.sumCounter("lock_grants"); commitCount != capacity || refusalCount != workerCount*updatesPerWorker-capacity || grantCount > maxGrantCount {
+		t.Errorf("%d updates committed and %d got ErrBound, with %d grants; expected %d, all the others and at most %d",
+			commitCount, refusalCount, grantCount, capacity, maxGrantCount)
+	}
+}
