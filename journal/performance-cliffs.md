@@ -221,5 +221,7 @@ slow server. Instead the validation subscribes, and the home server wakes the cl
 - **Seed 247:** a transaction with two hot roots can still meet one slow writer on each.
 - **Seeds 243 and 316** have a slow large update, and **150** has a hot root with slow and large updates. They were not diagnosed further.
 - **Transfers between two hot roots, with reads under the lock** (seed 141) reached 89% of their limit at 2.5 ms, and starve on real processes.
+  A later model-run test found 11% of the limit at 1 ms and 50% at 2.5 ms. At 4 ms, 326 transfers were refused, and locks restarted 9,600 times for 1,088 grants. Each transfer holds two roots for
+  three dependent reads, so they probably offer the hottest root more than all of its time. No fix was tried. `TestTransfersWithDependentReadsDoNotStarve` is expected to fail.
 - **Wide views and large updates delay writers through CPU.** On four busy cores, the writers' p99 rose from 31 to 87 ms in `view-20000`, and from 93 to 471 in `large-update`,
   which holds the hot object during its second run. A profile of the servers in `view-20000` showed no single cause.

@@ -23,13 +23,13 @@ Checking requests had been enough for prefixes. Here a client keeps knowing the 
 
 | channel | measure |
 |---|---|
-| A stale read's refusal has the current copy; a refresh has the changes | They are removed, or the refresh becomes a plain refusal. |
+| A stale read's refusal has the current copy; a refresh has the changes | They are removed. A refresh [names the keys that have left](range-rights-starve-on-busy-objects.md), or becomes a plain refusal. |
 | A validation confirms a guessed version, or an absence | The front end reads the body first, and refuses alike unless it is in range and has reached the claimed version. |
 | An invalidation has the new version; a wake-up has its time | Such objects get no subscription, and `Wait` polls them. |
 | A refresh or a traversal follows a hidden version's references | Neither follows references through such objects. The client walks on with reads. |
 | A redirect has the object's shard | It becomes a stale key. |
 | "Not found" against "denied" | Both are denied, with one message. |
-| An advisory lock or a held read delays another depot's writers | Those reads are taken out of the lock. |
+| An advisory lock or a held read delays another depot's writers | A read holds nothing. A lock covers [only the objects that are visible](range-rights-starve-on-busy-objects.md) at its request. |
 
 `CanRead` still refuses every key that only a range covers. So a path that was overlooked leaves the object out, instead of returning it.
 

@@ -68,7 +68,8 @@
 //     The commit validates every copy. A client with a much longer round trip gets fewer turns (lock_order.go), and
 //     none that would end after its deadline, or take over a quarter of the time that the others may wait.
 //  4. The members run again in turn, and commit as one attempt (client/txn/batch.go). Its Prepare or its refusal ends
-//     the lock.
+//     the lock. A transaction whose commit has been refused for good, but on stale reads, then runs alone. Its lock outlives
+//     its Prepares, until the reads of the next refusal have been validated.
 //  5. Otherwise the lock expires after two round trips, three times the members' run time and 2 ms. A read within 8 s
 //     of the grant renews that lease, of at most 4 s, and makes it four times as long until the server has answered. A
 //     wasted grant doubles the next. A leader ends the locks of a server that it suspects. A client releases the lock
@@ -88,7 +89,7 @@
 // longer commit in time (lock_admission.go). It refuses nothing earlier until its oldest request has waited for a third
 // of that. If the queue is then clearly longer than what it serves within the limit, at the rate of that wait, and its
 // delay grows, it is cut, and refuses further arrivals at once. One object may use four fifths of a server's budget of
-// requests.
+// requests, and so may one client (client_shares.go).
 //
 // # Locations
 //

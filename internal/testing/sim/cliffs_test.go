@@ -24,12 +24,17 @@ type simulatedApplication struct {
 	*depotCluster
 	data      *mixedbench.DataSet
 	runCounts map[*stream]int
+	roundTrip time.Duration
 }
 
 func loadApplication(t *testing.T, application mixedbench.Application) *simulatedApplication {
+	return loadApplicationWith(t, application, *applicationRoundTrip)
+}
+
+func loadApplicationWith(t *testing.T, application mixedbench.Application, roundTrip time.Duration) *simulatedApplication {
 	t.Logf("%+v", application)
-	cluster := startDepotClusterWith(t, *applicationRoundTrip, 5, application.ClientCount)
-	a := &simulatedApplication{cluster, mixedbench.NewDataSet(application, ""), map[*stream]int{}}
+	cluster := startDepotClusterWith(t, roundTrip, 5, application.ClientCount)
+	a := &simulatedApplication{cluster, mixedbench.NewDataSet(application, ""), map[*stream]int{}, roundTrip}
 	for _, function := range a.data.ListLoadFunctions() {
 		a.commitOnce(func(tx *txn.Tx) error { return function((*qgraph.Tx)(tx)) })
 	}
@@ -70,7 +75,7 @@ func (a *simulatedApplication) measureLimit(kind mixedbench.Kind) time.Duration 
 		a.waitForOutcomes(idle, index+1)
 	}
 	requestTime := findPercentile(idle.latencies, 50) - kind.ThinkTime
-	idleLatency := kind.ThinkTime + requestTime*hotRoundTrip / *applicationRoundTrip
+	idleLatency := kind.ThinkTime + requestTime*hotRoundTrip/a.roundTrip
 	return mixedbench.MaxSlowdown*idleLatency + a.data.GetUnavoidableWait(kind.Name)
 }
 
@@ -180,4 +185,19 @@ func TestTransfersWaitForAtMostOneOfSeveralSlowUpdates(t *testing.T) {
 		violation = loaded.checkNoCliff()
 	}
 	knownbug.ExpectFailure(t, violation)
+}
+
+// Each transfer holds two of 18 roots while it reads three members, which the roots' values select.
+func TestTransfersWithDependentReadsDoNotStarve(t *testing.T) {
+	t.Parallel()
+	application := mixedbench.Application{
+		ClientCount: 11, ClusterCount: 18, MemberCount: 276, MemberBytes: 421, HasReferences: true, Skew: 0.5, DependentReadCount: 2,
+		IsKeyChosenByValue: true, RangeCount: 1, PairCount: 16, ItemBytes: 32, Kinds: []mixedbench.Kind{{Name: "transfer", Size: 1, Rate: 320}},
+	}
+	knownbug.ExpectFailure(t, checkAfterControl(t, func(isNetworkSlow bool) error {
+		if isNetworkSlow {
+			return loadApplicationWith(t, application, 5*hotRoundTrip).checkNoCliff()
+		}
+		return loadApplicationWith(t, application, hotRoundTrip).checkNoCliff()
+	}))
 }
