@@ -20,17 +20,16 @@ Five servers on four cores of a busy machine:
 | 440,000 | 2,000 | no commit in 25 s |
 | 560,000 | 1 | no commit, in three runs of 25 to 45 s |
 
-**Fix.** A transaction may change 200,000 entries. A larger one gets `ErrTooLarge` with that limit, in 0.3 to 0.4 s. Imports and expiry halve such a batch. Every object stays usable:
+**Fix.** A transaction with over 200,000 entries gets `ErrTooLarge`, with that limit, once ten of its attempts have failed. Imports and expiry halve such a batch.
+The deletion of one object, a restore and a standby are exempt, because they cannot split an object.
 
-- A write cannot make an object grow past 200,000 entries, so it can be created and deleted in one transaction.
-- An object can have more from an earlier release, or from a new index. It may be changed without growing, and be deleted alone.
-- A restore and a standby are exempt, because they cannot split an object.
+**Failed attempt (95e4446d): a fixed limit of 200,000,** which also kept objects from growing past it. It refused in 0.3 s. But a model-run test upgraded a server with an array of 105,000 elements
+under two indexes. A change of its status had committed in 1.3 s, and was now refused for good, as was the import of the cluster's own export. What commits depends on the machines, so no
+count separates the two. A limit of 300,000 was no better: 280,000 entries once missed the deadline.
 
-**Wrong guess:** a limit of 300,000, which would have refused only what had never committed. In the next run, 280,000 entries missed the deadline.
-
-**Cost.** Transactions of 200,000 to about 300,000 entries used to commit in most runs, and must now be split. An object with more can no longer be imported under its indexes.
+**Cost.** The refusal comes only after ten attempts, 6.2 s in one run, which stall other writes meanwhile. A transaction of that size that would have committed in a later attempt, or that meets a long failover, is now refused.
 
 **Not done:** to spread the derivation, the vote and its application over several ticks. That needs resumable steps in the front end, the leader and the replicas, but is the only cure
 for slow processors. Where the simulator charges 16 ms per KiB sent, 4,000 entries still cause 300 elections and miss the deadline.
 
-**Tests.** `TestCommitChangesALimitedNumberOfEntries`. `TestWriteOfManyIndexEntriesCommitsOrIsRefused` has the slow processors, and is still expected to fail.
+**Tests.** `TestCommitOfManyEntriesHasLimitedRetries`. `TestWriteOfManyIndexEntriesCommitsOrIsRefused` has the slow processors, and is still expected to fail.

@@ -1,5 +1,6 @@
 import { create } from "@bufbuild/protobuf";
 import { Batch, Member } from "./batch.js";
+import { CheckedCounters } from "./batch_bounds.js";
 import { recordConflict } from "./conflicts.js";
 import type { Connection } from "./connection.js";
 import { containsKey, type Page, selectPage } from "./consistent.js";
@@ -79,6 +80,7 @@ async function releaseAbandonedGrant(connection: Connection, member: bigint, cal
 /** What the transactions of one client share to request advisory locks. */
 export class LockTable {
   readonly waitingMembers = new Map<bigint, Member>();
+  readonly checkedCounters = new CheckedCounters();
   /** Smoothed, to the servers that grant locks. */
   roundTripMs: number | undefined;
   #sampledAtMs = 0;
@@ -184,6 +186,11 @@ export class Locker {
         indexing.describeWrite(write, reads.items.get(key));
       }
     }
+    // The lock covers the counters that its batch will read, as after several conflicts. Other adds would make those stale.
+    const checkedAdds = this.table.checkedCounters.listAdds(this.lastRun!);
+    for (const { key, counter } of checkedAdds) {
+      if (!reads.hasItem({ key, counter })) parts.getPart(key).reads.push(create(wire.ReadSchema, { key, counter }));
+    }
     const toMicroseconds = (milliseconds: number) => Math.round(Math.min(Math.max(milliseconds, 0), 3_600_000) * 1000);
     return create(wire.LockRequestSchema, {
       member: member.id,
@@ -197,7 +204,7 @@ export class Locker {
       maxQueueDelayMs: requester.getStatedQueueDelayMs(),
       runUs: toMicroseconds(runMs),
       roundTripUs: toMicroseconds(this.table.roundTripMs ?? requester.lastCallMs),
-      conflictCount: requester.conflictCount,
+      conflictCount: Math.max(requester.conflictCount, checkedAdds.length > 0 ? conflictsBeforeLock : 0),
       grantCount: this.grantCount,
       runsAlone: this.runsAlone,
     });

@@ -16,10 +16,6 @@ const MaxEntryBytesPerObject = 16 << 20
 // MaxChangedEntryBytes bounds the entries that one commit changes, and so those of one object in all indexes.
 const MaxChangedEntryBytes = 32 << 20
 
-// MaxChangedEntryCount bounds the entries that one commit changes, and the growth of those of one object in all indexes. More
-// stall the event loops for so long that elections abort every attempt (journal/write-of-many-entries-never-commits.md).
-const MaxChangedEntryCount = 200_000
-
 // entryOverheadBytes is what an entry counts towards MaxEntryBytesPerObject, apart from its values and its object's key.
 const entryOverheadBytes = 32
 
@@ -146,27 +142,6 @@ func (c *Catalog) CheckDeletable(key string, content []byte) error {
 	}
 	if byteCount > MaxChangedEntryBytes {
 		return fmt.Errorf("the entries of %q in all indexes have about %d bytes; the limit is %d", key, byteCount, MaxChangedEntryBytes)
-	}
-	return nil
-}
-
-// CheckEntryCount fails if an object, whose content is an encoded wire.Content, has over MaxChangedEntryCount entries.
-func (c *Catalog) CheckEntryCount(key string, content []byte) error {
-	if len(content)*len(c.ListIndexes()) <= MaxChangedEntryCount { // each entry of an index needs a byte of its own
-		return nil
-	}
-	d, entryCount := &document{content: content}, 0
-	for _, x := range c.ListIndexes() {
-		if x.CoversKey(key) && slices.ContainsFunc(x.fields, func(f field) bool { return f.isRepeated() }) {
-			p, _ := x.projectDocument(d) // an object that does not fit has no entries
-			p.sortTargets()
-			entryCount += len(p.targets)
-		} else if x.CoversKey(key) {
-			entryCount++
-		}
-	}
-	if entryCount > MaxChangedEntryCount {
-		return fmt.Errorf("%q has %d entries in all indexes; the limit is %d", key, entryCount, MaxChangedEntryCount)
 	}
 	return nil
 }

@@ -214,6 +214,7 @@ func (t *Tx) buildLockRequest(member uint64) *wire.Request {
 		request.MaxQueueDelayMs = t.options.getMaxQueueDelayMs()
 	}
 	request.Parts = addRanges(request.Parts, state.ranges)
+	t.addCheckedCounters(request)
 	return &wire.Request{Operation: &wire.Request_Lock{Lock: request}}
 }
 

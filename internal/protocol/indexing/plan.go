@@ -6,7 +6,6 @@ package indexing
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/index"
@@ -18,12 +17,17 @@ import (
 // maxEntryBytes bounds the entries that one commit changes.
 const maxEntryBytes = index.MaxChangedEntryBytes
 
+// An attempt with over maxRetriedEntryCount entries can stall event loops for so long that elections abort it. That depends on
+// the machines, so it is refused only after maxLargeRetries (journal/write-of-many-entries-never-commits.md).
+const (
+	maxRetriedEntryCount = 200_000
+	maxLargeRetries      = 10
+)
+
 // Plan has the entry writes of one commit. A nil Plan has none, and needs no read.
 type Plan struct {
 	catalog    *index.Catalog
 	shardCount uint32
-	// isMaintenance exempts a restore and a standby from index.MaxChangedEntryCount, because they cannot split an object.
-	isMaintenance bool
 	// failure is the first reason to refuse the commit.
 	failure *wire.Failure
 
@@ -34,6 +38,7 @@ type Plan struct {
 
 	entryWrites  []*wire.Write
 	entryBytes   int
+	isSplittable bool                   // the entries are not just those of one deleted object
 	uniqueWrites map[string]*wire.Write // the same messages, by key
 	// addedPartIndexes has the ascending positions of the commit's parts that only entries need.
 	addedPartIndexes []int
@@ -63,7 +68,7 @@ func NewPlan(catalog *index.Catalog, commit *wire.Commit, knownVersion uint64, s
 				continue
 			}
 			if p == nil {
-				p = &Plan{catalog: catalog, shardCount: shardCount, isMaintenance: commit.IsMaintenance}
+				p = &Plan{catalog: catalog, shardCount: shardCount}
 			}
 			if commit.IsBatch && batch.mayHideViolation(write, hint) {
 				p.failure = unsafeBatch
@@ -130,9 +135,6 @@ func (p *Plan) deriveEntries(write *wire.Write, previous wire.Body) {
 		next.Content = wire.EditContent(previous.Content, write.RefEdits)
 	}
 	changes, err := p.catalog.DeriveChanges(write.Key, previous, next)
-	if err == nil && !p.isMaintenance {
-		err = p.checkEntryCount(write.Key, next, changes)
-	}
 	if err != nil {
 		p.failure = index.NewEntryFailure(write.Key, err)
 		return
@@ -142,6 +144,7 @@ func (p *Plan) deriveEntries(write *wire.Write, previous wire.Body) {
 		return
 	}
 	write.Indexing = &wire.WriteIndexing{ChangesDigest: digest}
+	p.isSplittable = next.Exists || p.HasWrites()
 	for _, entryKey := range changes.Removed {
 		if entry := p.openEntryWrite(entryKey); entry.Indexing != nil {
 			entry.Indexing.ReleasingKeys = append(entry.Indexing.ReleasingKeys, write.Key)
@@ -162,19 +165,6 @@ func (p *Plan) deriveEntries(write *wire.Write, previous wire.Body) {
 		p.failure = wire.NewFailure(wire.Code_CODE_TOO_LARGE,
 			"the transaction changes at least %d bytes of index entries; the limit is %d (32 MiB)", p.entryBytes, maxEntryBytes)
 	}
-}
-
-// checkEntryCount enforces index.MaxChangedEntryCount before the changes of the object with key join p. An index's build may
-// have given an object more entries, so it can always be deleted alone.
-func (p *Plan) checkEntryCount(key string, next wire.Body, changes index.Changes) error {
-	addedCount := len(changes.Removed) + len(changes.Added)
-	if changedCount := len(p.entryWrites) + addedCount; addedCount > 0 && changedCount > index.MaxChangedEntryCount && (next.Exists || len(p.entryWrites) > 0) {
-		return fmt.Errorf("the transaction changes at least %d index entries; the limit is %d", changedCount, index.MaxChangedEntryCount)
-	}
-	if len(changes.Added) > len(changes.Removed) {
-		return p.catalog.CheckEntryCount(key, next.Content)
-	}
-	return nil
 }
 
 // openEntryWrite returns the write of an entry, which is a deletion at first. Only a unique entry has several objects.
@@ -200,6 +190,11 @@ func (p *Plan) FindFailure(commit *wire.Commit) *wire.Failure {
 		return nil
 	case commit.IsBatch && slices.ContainsFunc(p.entryWrites, isTransfer):
 		return unsafeBatch
+	// A restore and a standby cannot split an object either.
+	case p.failure == nil && len(p.entryWrites) > maxRetriedEntryCount && commit.RetryCount >= maxLargeRetries && p.isSplittable && !commit.IsMaintenance:
+		return wire.NewFailure(wire.Code_CODE_TOO_LARGE,
+			"the transaction changes %d index entries, and %d attempts have failed; the limit for further attempts is %d entries",
+			len(p.entryWrites), commit.RetryCount, maxRetriedEntryCount)
 	}
 	return p.failure
 }

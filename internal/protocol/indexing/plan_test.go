@@ -19,7 +19,7 @@ func buildManifest(first, entryCount int) wire.Body {
 	return wire.Body{Content: wire.Encode(&wire.Content{Value: append(value[:len(value)-1], "]}"...)}), Exists: true}
 }
 
-func TestCommitChangesALimitedNumberOfEntries(t *testing.T) {
+func TestCommitOfManyEntriesHasLimitedRetries(t *testing.T) {
 	t.Parallel()
 	source := &wire.IndexCatalog{Version: 1}
 	for id := range uint64(indexCount) {
@@ -27,17 +27,18 @@ func TestCommitChangesALimitedNumberOfEntries(t *testing.T) {
 			Name: fmt.Sprint("parcels", id), Prefix: "m/", Fields: []string{"parcels[]"}, PartitionCount: index.MinPartitionCount, EncodingVersion: 1,
 		}})
 	}
-	const limit = index.MaxChangedEntryCount
+	const limit = maxRetriedEntryCount
 	catalog, absent, half, full, excessive := index.MustCompileCatalog(source), wire.Body{}, buildManifest(0, limit/2), buildManifest(0, limit), buildManifest(0, limit+indexCount)
 	type change struct{ previous, next wire.Body }
 	for name, c := range map[string]struct {
-		changes                  []change
-		isMaintenance, isRefused bool
+		changes                                  []change
+		isMaintenance, hasRetriesLeft, isRefused bool
 	}{
 		"creation at the limit":             {changes: []change{{absent, full}}},
 		"creation past it":                  {changes: []change{{absent, excessive}}, isRefused: true},
 		"restore past it":                   {changes: []change{{absent, excessive}}, isMaintenance: true},
-		"growth past it":                    {changes: []change{{full, excessive}}, isRefused: true},
+		"last attempt past it":              {changes: []change{{absent, excessive}}, hasRetriesLeft: true},
+		"growth past it":                    {changes: []change{{full, excessive}}},
 		"replacement past it":               {changes: []change{{half, buildManifest(limit, limit/2+indexCount)}}, isRefused: true},
 		"several objects past it":           {changes: []change{{absent, half}, {full, absent}}, isRefused: true},
 		"small change of an object past it": {changes: []change{{excessive, buildManifest(1, limit+indexCount)}}},
@@ -45,7 +46,10 @@ func TestCommitChangesALimitedNumberOfEntries(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			commit, stored := &wire.Commit{Parts: []*wire.Part{{}}, IsMaintenance: c.isMaintenance}, []*wire.Item(nil)
+			commit, stored := &wire.Commit{Parts: []*wire.Part{{}}, IsMaintenance: c.isMaintenance, RetryCount: maxLargeRetries}, []*wire.Item(nil)
+			if c.hasRetriesLeft {
+				commit.RetryCount--
+			}
 			for number, changed := range c.changes {
 				key := fmt.Sprint("m/", number)
 				commit.Parts[0].Writes = append(commit.Parts[0].Writes, &wire.Write{Key: key, Content: changed.next.Content, Delete: !changed.next.Exists})

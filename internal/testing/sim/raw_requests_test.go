@@ -82,8 +82,9 @@ func TestCallDoesNotRevealTheShardOfAForbiddenObject(t *testing.T) {
 func TestGrantedLocksCountAgainstTheRequestLimit(t *testing.T) {
 	t.Parallel()
 	s := startSmallCluster(t, 1)
-	c := s.connectRestrictedClient()
 	requestLock := func(index int) *wire.Response {
+		c := s.addClient(0) // one client may use only a share of the limit
+		c.sessionServers = s.servers[:1]
 		key := fmt.Sprint("a/", index)
 		part := &wire.Part{Shard: keyspace.FindShard(key, uint32(s.config.shardCount)), Writes: []*wire.Write{{Key: key}}}
 		lock := &wire.LockRequest{Parts: []*wire.Part{part}, RunUs: uint32(time.Minute.Microseconds())}
