@@ -199,6 +199,8 @@ class Client:
             response = self._resolve_own_key(key, deadline)
             if response["committed"]:
                 return response
+            if error.code == "unknown":  # its code, message and failure say that the attempt may commit
+                raise QGraphError("deadline_exceeded", "the request has not committed within the timeout, and never will") from None
             raise QGraphError(error.code, error.message, error.failure) from None
 
     def _resolve_own_key(self, key: str, deadline: float) -> Message:

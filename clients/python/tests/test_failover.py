@@ -94,6 +94,16 @@ class FailoverTest(unittest.TestCase):
         self.create_client(urls).consume("billing", lambda _: stop.set(), stop=stop)
         self.assertEqual(log[-1][0], "/v1/changes/acknowledge")
 
+    def test_resolved_request_is_not_reported_as_unknown(self):
+        def raise_at_once(_, error):
+            raise error
+
+        _, urls = self.start_servers(lambda path: {"committed": False} if path == "/v1/resolve" else "unknown")
+        self.enterContext(mock.patch.object(transport.Backoff, "wait_or_raise", raise_at_once))
+        with self.assertRaises(qgraph.QGraphError) as caught:
+            self.create_client(urls).call("reassign", "a")
+        self.assertNotIn("unknown", str(caught.exception))
+
     def test_request_over_the_size_limit_is_not_sent(self):
         [log], urls = self.start_servers(lambda _: "resource_exhausted")
         with self.assertRaises(qgraph.QGraphError) as caught:

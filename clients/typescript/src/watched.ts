@@ -100,6 +100,11 @@ export class WatchedCopies {
     this.#loaded = new SelectedObjects(shardCount);
   }
 
+  /** Counts the delivered objects as a load does, with the absent ones among watchedKeys. */
+  countObjects(watchedKeys: string[]): number {
+    return this.#deliveredVersions.size + watchedKeys.filter((key) => !this.#deliveredVersions.has(key)).length;
+  }
+
   /** Forgets what the application has not seen, and returns what it has, for another subscription. */
   revertToDelivered(): HeldObjects | undefined {
     for (const undelivered of [this.#staged, this.missing, this.#loaded]) undelivered.clear();

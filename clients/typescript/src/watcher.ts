@@ -19,6 +19,10 @@ const maxConcurrentScans = 64;
 const maxScanRoundBytes = 1 << 20;
 const watchBackoff = { firstMs: 50, limitMs: 1000 };
 
+function checkObjectCount(count: number): void {
+  if (count > limits.readObjects) throw new QGraphError("too_large", `the watch covers more than ${limits.readObjects} objects`);
+}
+
 /** A watch on one connection. */
 class Subscription {
   readonly id = drawRandom() | 1n;
@@ -232,7 +236,7 @@ export class Watcher implements AsyncIterable<Frame> {
     const { loadedItems, scanStarts } = subscription;
     const addPage = (items: wire.Item[]) => {
       for (const item of items) loadedItems.set(item.key, item);
-      if (loadedItems.size > limits.readObjects) throw new QGraphError("too_large", `the watch covers more than ${limits.readObjects} objects`);
+      checkObjectCount(loadedItems.size);
       return !subscription.isReportDue(subscription.receivedPosition);
     };
     const missingKeys = new Set([...this.#request.keys.filter((key) => copies.missing.has(key)), ...copies.missing.keys]);
@@ -282,6 +286,11 @@ export class Watcher implements AsyncIterable<Frame> {
     }
     subscription.contactAtMs = performance.now();
     this.#setCurrent(subscription.isConsistent && subscription.position > subscription.stalledPosition && !subscription.sessionServer.isClosed);
-    return subscription.isConsistent ? omitEmptyFrame(copies.takeChanges()) : undefined;
+    if (!subscription.isConsistent) return undefined;
+    const changes = copies.takeChanges();
+    // The next load would fail, at any later time. The first count avoids a pass over the keys for each frame.
+    const { keys } = this.#request;
+    if (copies instanceof WatchedCopies && copies.countObjects([]) + keys.length > limits.readObjects) checkObjectCount(copies.countObjects(keys));
+    return omitEmptyFrame(changes);
   }
 }

@@ -95,6 +95,22 @@ test("a load scans prefixes concurrently", async (context) => {
   assert.ok(batchCount < taggedKeys.length / 2, `the load took ${batchCount} round trips`);
 });
 
+test("a watch ends once it grows past 100,000 objects", async (context) => {
+  const { address } = await startServer(context, (send) => (operation) => {
+    if (operation.case === "watch" && operation.value.prefixes.length > 0) {
+      const items = Array.from({ length: 100_000 }, (_, index) => createItem(`{a}${index}`));
+      sendItems = (position, items) => send({ watchFrames: [{ id: operation.value.id, position, consistent: true, items }] });
+      sendItems(1n, items);
+    }
+    return {};
+  });
+  let sendItems: (position: bigint, items: wire.Item[]) => void;
+  const frames = (await connect(context, address)).watch({ prefixes: ["{a}"] })[Symbol.asyncIterator]();
+  await frames.next();
+  sendItems!(2n, [createItem("{a}last")]);
+  await assert.rejects(frames.next(), { code: "too_large" });
+});
+
 test("a nested prefix is not loaded again", async (context) => {
   const state = { pageCount: 0 };
   await readFirstFrame(context, { prefixes: ["{a}/open/", "{a}/", "{a}/sent/", "{b}"] }, state);

@@ -24,6 +24,8 @@ type ConcurrentRunner func(count int, function func(index int))
 // SetConcurrentRunner must precede Next. Without it, a load sends one request at a time.
 func (w *Watcher) SetConcurrentRunner(runner ConcurrentRunner) { w.runConcurrently = runner }
 
+var errWatchTooLarge = fmt.Errorf("%w: the watch covers more than %d objects", ErrTooLarge, keyspace.MaxReadObjects)
+
 // errLoadPaused interrupts a load between two responses, so that the watcher consumes its frames. The session server
 // would otherwise drop the backlog, and request the same load again.
 var errLoadPaused = errors.New("qgraph: the watch must report its position before its load continues")
@@ -144,7 +146,7 @@ func (w *Watcher) scanNextPages(reader *Tx, prefixes []string) (byteCount int, e
 	}
 	if len(load.items) > keyspace.MaxReadObjects {
 		*load = watchLoad{}
-		return 0, fmt.Errorf("%w: the watch covers more than %d objects", ErrTooLarge, keyspace.MaxReadObjects)
+		return 0, errWatchTooLarge
 	}
 	return byteCount, cmp.Or(scanErrors...)
 }

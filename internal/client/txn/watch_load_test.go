@@ -195,6 +195,21 @@ func TestOverlappingTargetsCountEachObjectOnce(t *testing.T) {
 	newScriptedHub(t, keys).requireFirstFrame(t, WatchOptions{Keys: keys[:2], Prefixes: []string{"{a}/open/", "{a}/", "{a}/open/0"}})
 }
 
+func TestWatchEndsOnceItGrowsPastTheLimit(t *testing.T) {
+	hub := newScriptedHub(t, listNumberedKeys("{a}/", keyspace.MaxReadObjects))
+	watcher := hub.requireFirstFrame(t, WatchOptions{Prefixes: []string{"{a}/"}})
+	hub.sendFrame(&wire.WatchFrame{Consistent: true, Items: []*wire.Item{{Key: "{a}/first", Version: 2}, {Key: hub.keys[0], Absent: true}}})
+	if _, err := watcher.Next(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	for _, item := range []*wire.Item{{Key: "{a}/second", Version: 3}, {Key: hub.keys[1], Absent: true}} { // no frame may follow an omitted one
+		hub.sendFrame(&wire.WatchFrame{Consistent: true, Items: []*wire.Item{item}})
+		if frame, err := watcher.Next(t.Context()); !errors.Is(err, ErrTooLarge) {
+			t.Errorf("got %v and %v, expected ErrTooLarge", frame, err)
+		}
+	}
+}
+
 func TestWatchSurvivesAStoppingSessionServer(t *testing.T) {
 	hub, refusalCount := newScriptedHub(t, []string{"a"}), 0
 	hub.runtime.intercept = func(request *wire.Request) (*wire.Response, error) {

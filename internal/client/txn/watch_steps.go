@@ -30,7 +30,7 @@ func (w *Watcher) runDueStep(ctx context.Context) error {
 		case err != nil:
 			return err
 		case sessionServer.ClusterID != w.clusterID:
-			w.clusterChangeError = NewClusterChangedError(w.clusterID, sessionServer.ClusterID)
+			w.finalError = NewClusterChangedError(w.clusterID, sessionServer.ClusterID)
 			return errNextStep
 		case w.sessionServer == sessionServer && !w.isContactDue():
 			return nil

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -104,8 +105,8 @@ type Watcher struct {
 	runConcurrently ConcurrentRunner // may be nil
 
 	// Only Next uses these, and no step.
-	isStepRunning      bool
-	clusterChangeError error
+	isStepRunning bool
+	finalError    error
 
 	// Guarded by engine.watches.mutex.
 	id    uint64
@@ -261,9 +262,9 @@ func (w *Watcher) Next(ctx context.Context) (Frame, error) {
 		if w.isClosed.Load() {
 			return Frame{}, fmt.Errorf("%w: the watcher was closed", ErrClosed)
 		}
-		if w.clusterChangeError != nil {
+		if w.finalError != nil {
 			w.isCurrent.Store(false)
-			return Frame{}, w.clusterChangeError
+			return Frame{}, w.finalError
 		}
 		err := w.runDueStep(ctx)
 		if errors.Is(err, errNextStep) || w.isClosed.Load() {
@@ -392,6 +393,11 @@ func (w *Watcher) consumeFrames() (result Frame, isReady bool, err error) {
 		return w.members.takeChanges()
 	}
 	result, err = w.copies.takeChanges()
+	if len(w.copies.keys)+len(w.copies.delivered) > keyspace.MaxReadObjects { // the next load would fail, at any later time
+		w.finalError = errWatchTooLarge
+		w.isCurrent.Store(false)
+		return Frame{}, false, w.finalError
+	}
 	return result, result.Initial || len(result.Objects) > 0, err
 }
 
