@@ -85,6 +85,7 @@ func (cs *commitService) startCommit(op *operation, commit *wire.Commit, plan re
 	if (commit.ReturnsVersions || commit.IsBatch) && plan.IsChanged {
 		pending.plannedPuts = listPlannedPuts(commit.Parts)
 	}
+	cs.locks.recordLeaderlessCommit(commit)
 	pending.lock = cs.locks.endCommittedLock(commit)
 	pending.writer = cs.locks.trackWrites(commit, pending.lock)
 	defer cs.locks.advanceCopies()
@@ -109,7 +110,7 @@ func (cs *commitService) startCommit(op *operation, commit *wire.Commit, plan re
 	forwarded := &wire.ForwardedCommit{Id: cs.forwards.startForward(server, coordinator.MaxTimeoutExtension, op.finishCommit), Commit: commit}
 	batch := cs.links.SendRequest(server)
 	batch.ForwardedCommits = append(batch.ForwardedCommits, forwarded)
-	// A commit outside a queue meets no conflict while it lacks a leader; see outage.checkLockRequest.
+	// A commit outside a queue meets no conflict while it lacks a leader; see lockService.checkOutage.
 	if commit.HasAdvisoryLock || commit.IsDirect && (!lacksLeader || commit.ContendedKey != "") {
 		forwarded.PreparedShards = cs.coordinator.PrepareLocalParts(commit, forwarded.Id, server)
 	}

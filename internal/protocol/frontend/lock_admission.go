@@ -176,12 +176,7 @@ func (ls *lockService) checkAvailability(r *lockRequest) *wire.Failure {
 			return wire.NewFailure(wire.Code_CODE_RETRY, "shard %d has no leader", part.Shard)
 		}
 	}
-	current := ls.outages.current.Load()
-	if current == r.checkedOutage {
-		return nil
-	}
-	r.checkedOutage = current // r ends if it fails
-	return current.checkLockRequest(r.LockRequest)
+	return ls.checkOutage(r)
 }
 
 // admitLockRequest returns nil if r may wait in q.

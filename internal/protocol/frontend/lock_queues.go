@@ -60,7 +60,7 @@ type lockRequest struct {
 	arrivedAt, maxWait time.Duration
 	postponement       time.Duration // see turnAverages
 	queue              *lockQueue
-	checkedOutage      *outage // see checkAvailability
+	checkedOutage      *outage // see checkOutage
 	// These are the counts of its waitList when it arrived.
 	arrivalNumber, earlierGrantCount int
 	earlierStalledTime, earlierDelay time.Duration

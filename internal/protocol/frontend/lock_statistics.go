@@ -26,11 +26,12 @@ const (
 // keyStatistics describes the recent advisory locks on one contended object, from all sessions.
 type keyStatistics struct {
 	waitList
-	requestCount  int // decays
-	backlogEndsAt time.Duration
-	lateReads     []lateRead // oldest first
-	turn          turnTimer
-	averages      turnAverages
+	requestCount      int // decays
+	backlogEndsAt     time.Duration
+	lateReads         []lateRead    // oldest first
+	checksShardsUntil time.Duration // see checkOutage
+	turn              turnTimer
+	averages          turnAverages
 }
 
 // lateRead is an object that a run has had to read under its lock. The next grants

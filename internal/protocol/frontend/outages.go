@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -118,36 +119,69 @@ func (o *outage) hasDownIndex(key string) bool {
 	return slices.ContainsFunc(o.downIndexes, func(x *index.Index) bool { return x.CoversKey(key) })
 }
 
-// checkLockRequest returns a failure if request should get no lock because of o, which may be nil.
-//
-// The request does not tell for certain whether the commit needs an index partition, a group's shard or a directory. A commit
-// does, and is refused at once if that shard is down. So a conflict of a commit without a lock shows that it needs none.
-func (o *outage) checkLockRequest(request *wire.LockRequest) *wire.Failure {
-	if o == nil {
-		return nil
-	}
-	var overdueKeys []string
-	mayNeedDownShard := slices.ContainsFunc(request.Groups, o.isGroupDown)
+// listOverdueKeys returns those of the keys of request that are overdue.
+func (o *outage) listOverdueKeys(request *wire.LockRequest) (keys []string) {
 	for _, part := range request.Parts {
 		for _, read := range part.Reads {
 			if o.isKeyOverdue(read.Key) {
-				overdueKeys = append(overdueKeys, read.Key)
+				keys = append(keys, read.Key)
 			}
 		}
 		for _, write := range part.Writes {
 			if o.isKeyOverdue(write.Key) {
-				overdueKeys = append(overdueKeys, write.Key)
+				keys = append(keys, write.Key)
 			}
-			mayNeedDownShard = mayNeedDownShard || o.isDirectoryDown(write.Key) || o.mayWriteDownEntry(write)
 		}
 	}
-	switch hasConflictWithoutLock := request.ConflictCount > request.GrantCount; {
-	case len(overdueKeys) > 0:
-		return wire.NewOverdueFailure(overdueKeys)
-	case mayNeedDownShard && !hasConflictWithoutLock:
+	return keys
+}
+
+// mayNeedDownShard reports whether the commit of r may need an index partition, a group's shard or a directory that is down.
+// The contended object itself is rarely deleted or moved.
+func (o *outage) mayNeedDownShard(r *lockRequest) bool {
+	isSuspect := func(write *wire.Write) bool {
+		return write.Key != r.queue.key && o.isDirectoryDown(write.Key) || o.mayWriteDownEntry(write)
+	}
+	return slices.ContainsFunc(r.Groups, o.isGroupDown) ||
+		slices.ContainsFunc(r.Parts, func(part *wire.Part) bool { return slices.ContainsFunc(part.Writes, isSuspect) })
+}
+
+// checkOutage returns a failure if r should get no lock because of the current outage.
+//
+// A request does not tell for certain which shards its commit needs. A commit does, and meets no conflict while one has no
+// leader. So a request that may need one is refused until a commit without a lock has met a conflict. That slows the
+// other transactions, so it applies only to the objects of recordLeaderlessCommit.
+func (ls *lockService) checkOutage(r *lockRequest) *wire.Failure {
+	o := ls.outages.current.Load()
+	if o == nil {
+		return nil
+	}
+	if keys := o.listOverdueKeys(r.LockRequest); len(keys) > 0 {
+		return wire.NewOverdueFailure(keys)
+	}
+	if r.ConflictCount > r.GrantCount || ls.process.Now >= r.queue.statistics.checksShardsUntil || r.checkedOutage == o {
+		return nil
+	}
+	if r.checkedOutage = o; o.mayNeedDownShard(r) {
 		return wire.NewFailure(wire.Code_CODE_LOCKED, "the commit may need one of %d shards that are down", len(o.downShards))
 	}
 	return nil
+}
+
+// recordLeaderlessCommit takes a commit with all its parts. If one of them has no leader during an outage, later
+// transactions on its contended objects may have the same need.
+func (ls *lockService) recordLeaderlessCommit(commit *wire.Commit) {
+	lacksLeader := func(part *wire.Part) bool { return ls.routes.FindLeader(part.Shard) == 0 }
+	if ls.outages.current.Load() == nil || !slices.ContainsFunc(commit.Parts, lacksLeader) {
+		return
+	}
+	for _, part := range commit.Parts {
+		for _, write := range part.Writes {
+			if statistics := ls.lockStatistics.byKey[write.Key]; statistics != nil {
+				statistics.checksShardsUntil = ls.process.Now + timeouts.Outage
+			}
+		}
+	}
 }
 
 // mayWriteDownEntry takes a write of a lock request. A client describes those while it gets refusals because of an outage.
@@ -169,8 +203,9 @@ func (o *outage) blocksAccess(access *rwset.Access) bool {
 		needsDirectory && o.isDirectoryDown(access.Key) {
 		return true
 	}
+	// A blind write probably creates its object.
 	return (access.IsPut || access.IsDelete) && o.hasDownIndex(access.Key) &&
-		(access.Previous == nil || o.changesDownEntry(access.Key, *access.Previous, wire.Body{Content: access.Content, Exists: access.IsPut}))
+		o.changesDownEntry(access.Key, *cmp.Or(access.Previous, &wire.Body{}), wire.Body{Content: access.Content, Exists: access.IsPut})
 }
 
 // IsBlockedByOutage reports whether a commit of accesses is likely to need a shard that is down, or an object that an overdue

@@ -159,3 +159,31 @@ func TestHotObjectsKeepTheirRateWhileAnotherShardHasNoMajority(t *testing.T) {
 		})
 	}
 }
+
+// No transaction needs shard 1, although it has a partition of the index on the depot, and the directory of another written object.
+func TestOutageThatNoTransactionMeetsRefusesNoLock(t *testing.T) {
+	t.Parallel()
+	const rate, duration = 400, time.Second
+	c := startClusterWithThreeSeparateShards(t)
+	c.addLoadClients(2)
+	(&indexAdministration{simulation: c.simulation, pageSize: 4}).runToCompletion("the build", &wire.IndexRequest{Create: slotIndex.CloneVT()})
+	depot, indexed, moved := c.findKey(0), c.findKeyWithPrefix("slot/", 0), c.findKey(1)
+	update := func(tx *txn.Tx) error {
+		return errors.Join(rewriteObjects([]string{depot, moved})(tx), putSlot(tx, indexed, 1))
+	}
+	c.mustCommit(t, func(tx *txn.Tx) error { return errors.Join(update(tx), tx.SetGroup(moved, c.findGroup(0))) })
+	countRefusals := func() uint64 {
+		count := c.sumCounter("lock_refusals") + c.sumCounter("stale_refusals")
+		updates := c.startStream("updates", rate, duration, func() func(*txn.Tx) error { return update })
+		c.advance(duration + 300*time.Millisecond)
+		c.expectCommits(updates, time.Second)
+		return c.sumCounter("lock_refusals") + c.sumCounter("stale_refusals") - count
+	}
+	countRefusals()
+	c.pauseMajority(time.Hour)
+	c.startOnce("lost", rewriteObjects([]string{c.findKeyWithPrefix("other", 1)}))
+	c.advance(time.Second)
+	if count := countRefusals(); count > rate/4 {
+		t.Errorf("%d of about %d updates met a conflict, expected at most %d", count, rate, rate/4)
+	}
+}
