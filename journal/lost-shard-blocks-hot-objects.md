@@ -24,7 +24,7 @@ A model-run test found the first two triggers. The test that was written for the
 2. A vote is overdue after 250 ms and its timeout extension. Its write is not shown, and no vote depends on it. A lock request, a read under a lock and a `Prepare` that would keep other objects idle
    are refused at once. The refusal names the keys, so clients drop their copies, and their next transactions wait in a read, where they hold nothing.
 3. The front end keeps the shards that are down and the overdue keys (`outages.go`). A call that needs one leaves its queue, and an update gets no lock. A lock request has no values, so it does not tell which
-   index partition the commit needs. An update that may need one that is down therefore first commits without a lock: it is refused before any `Prepare`, or its conflict shows that it may queue.
+   index partition the commit needs. Once a commit on a hot object has needed a shard that is down, an update of it that may do so too therefore first commits without a lock: it is refused before any `Prepare`, or its conflict shows that it may queue.
    For 5 s after such a refusal, the Go and TypeScript clients put small indexed writes into their lock requests, so the healthy updates need no such commit.
 4. The front end releases the lock after a refused validation too. Both clients release it after any refusal of a commit but a conflict, because a session can refuse a request that never reaches the front end.
 
@@ -35,6 +35,8 @@ A model-run test found the first two triggers. The test that was written for the
 - Refusing only lock requests left 29 commits in the first second, of 1,346: a member read the locked object under the batch's lock. With reads refused too, it is 735, the failure's detection included.
 - Letting a refusal name the member that caused it would still waste a turn per failing transaction, and a client that retries at once would spoil every batch. Not built.
 - Without the values in lock requests, a closed loop of healthy indexed updates kept 73% of its rate on real processes (one run), and 1,223 simulated commits met the depot's lock instead of 43.
+- At first that trial commit applied to every hot object with a partition or a directory that was down. A second model-run test showed that such objects kept only 40 to 66% of their rate, although no transaction
+  needed the shard. Restricted to the objects that have met the outage in the last 2 s, they kept 94% and 98%.
 - A commit without a lock still got a `Prepare` on the hot object's shard in the first 2 s, met its lock, and so passed as healthy. It now gets none while another shard has no leader.
 - Making every update try without a lock while any shard is down needs no list of groups in the lock request, but costs all hot objects a round trip. Not built.
 
@@ -51,15 +53,26 @@ In the simulator, each of two depots gets 450 healthy and 50 failing transaction
 
 None fails now, and their p99 is at most 310 ms, which is the detection of the paused servers.
 
-REAL_RESULT
+Six real servers with F=1 shared four cores of a busy machine, and two were killed. Two depots had 32 healthy workers each, one with updates and one with calls, which also wrote indexed objects. Six further
+workers per depot needed a lost key, partition or group every 100 ms. These are the healthy rates in the 8 s from the failure, as a share of the 6 s before it. None of those transactions failed in these runs.
+
+| load | updates, 68fca399 | updates, fixed | calls, 68fca399 | calls, fixed |
+|---|--:|--:|--:|--:|
+| 1,000 a second | 40%, 13% | 100%, 100%, 96% | 169%, 99% | 100%, 100%, 100% |
+| closed loop | 18%, 12%, 9% | 80%, 77%, 95%, 90% | 45%, 62%, 51% | 85%, 82%, 126%, 111% |
+
+The last run of each row has the final code, and the others lack only the restriction to objects that have met the outage. So a closed loop does not reliably keep 90%. The machine's noise is as large as that gap,
+and no cause is known. Without the failing workers it kept 98% and 107%. One earlier run committed almost nothing even before the failure, at a load average of 147, and did not repeat.
 
 ## Cost
 
-While an index has a partition that is down, a hot update makes one more commit attempt if it overwrites a covered object without reading it, writes over 8 KiB, or comes from an older client.
-A call that overwrites such an object without reading it leaves its queue.
-Without an outage, a lock request and a call each read one more pointer, and a lock request has 8 bytes per group change.
+On an object that has just met an outage, an update makes one more commit attempt if it overwrites an indexed object without reading it, writes over 8 KiB, or comes from an older client.
+A call that overwrites an indexed object without reading it can still fail one batch, if the entry that it removes is on the lost shard.
+
+Without an outage, a lock request has 8 more bytes per group change. `qgraph bench regional --fleet tiny` on four busy cores committed 5,222, 5,557 and 5,818 a second before fixes 2 and 3,
+and 5,144, 6,253 and 6,424 after them, in alternating runs of 5 s.
 
 ## Tests
 
 The simulator's `TestFailedMovesToALostShardDoNotBlockAHotObject`, `TestUpdatesOfAHotObjectFailFastBehindAPendingAttempt`, `TestPendingAttemptDoesNotBlockAnotherHotObject`,
-`TestHotObjectsKeepTheirRateWhileAnotherShardHasNoMajority` and `TestEveryRefusalReleasesItsAdvisoryLock`. The last ends a locked run in 15 ways, with and without a range right, and allows no lock to expire.
+`TestHotObjectsKeepTheirRateWhileAnotherShardHasNoMajority`, `TestOutageThatNoTransactionMeetsRefusesNoLock` and `TestEveryRefusalReleasesItsAdvisoryLock`. The last ends a locked run in 15 ways, with and without a range right, and allows no lock to expire.
