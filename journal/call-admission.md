@@ -52,7 +52,15 @@ On four cores of a machine whose other load varied:
 | **A third of the share, and at least 8 calls** | 0 in six bursts | 2.6 to 4.2 | 173 |
 
 A lower limit after each refused commit was not built, because the memory is full by the first refusal.
-**Cost.** With 2 GiB the burst took 0.5 and 0.8 s, against 1.1 s twice without the bound and 0.5 and 0.4 s with the clients' admission. All functions of a server share the bound, so one with large writes lowers the others' slots.
+**Cost.** With 2 GiB the burst took 0.5 and 0.8 s, against 1.1 s twice without the bound and 0.5 and 0.4 s with the clients' admission.
+
+## A queue for each function
+
+All functions shared that mean and one queue, so a model-run test's [overload of large writes got another function's small calls refused](independent-tests-of-the-speed-changes.md#the-last-changes).
+Now each function has its own mean, waiters and refusals, and the queues take turns for free slots. A function may use what the others leave of the bytes, and always an equal share.
+A mean for each function alone would have left the small calls behind the large ones in the common queue.
+
+In `TestBacklogOfCallsWithLargeWritesDelaysNoOtherFunction`, the small calls' p90 is 424 ms with one queue. The test allows 200 ms. It was not measured on real processes.
 
 ## Runs that wait for a read
 

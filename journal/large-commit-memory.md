@@ -32,4 +32,29 @@ Five servers of 384 MiB and their clients shared four cores of a busy machine, f
 | 64 clients with 15 MB, before | 393 to 646 | 5 | 15 |
 | ... after | 397 to 405 | 12 | 2 |
 
-The last row is still 5% above the limit. Frames that are arriving have a budget of their own, which is at least 128 MiB, and a refused client sends its commit again.
+The last row was still 5% above the limit, because arriving frames had a budget of at least 128 MiB.
+
+## Frames wait for memory
+
+That floor let the largest frame pass, and a frame beyond the budget closed its connection. With 256 MiB, a heap profile had 150 to 181 MB of incomplete frames.
+
+The budget is now 16 MiB at that size, and 240 MiB by default. A connection reserves each growth of its buffer first, and is not read while that fails. The one that met the limit first may exceed it, so incomplete frames cannot block each other.
+Frames of up to 2 MiB have a second budget, so that slow uploads of the largest commits do not stop writes of one object. Reserving a frame's whole size from its header was not built: eight bytes would hold 96 MiB.
+`TestIncompleteFramesShareOneBudget` expected the closed connection, and now expects the wait.
+
+64 clients with 15 MB, five servers and the clients on four cores of a busy machine, without cgo:
+
+| `--memory` | highest peak before, MiB | after | commits before | after |
+|---|--:|--:|--:|--:|
+| 256 MiB | 370 | 337; 311; 298; 325 | 11 | 13; 17; 10; 19 |
+| 384 MiB | 441 | 377 | 18 | 33 |
+| 2 GiB | | 1,923 | | 85 |
+| 256 MiB, over HTTP | | 406 | | 19 |
+| 2 GiB, over HTTP | | 1,925 | | 135 |
+
+**Cost.** A commit whose deadline passes while its frame waits has an unknown outcome, where it might have been refused: 13 and 26 at 256 MiB, against 9.
+
+## Still open
+
+At 256 MiB the peak is 1.16 to 1.32 times the limit, and 1.6 times over HTTP, where a request is also held as JSON and decoded. Five clients already reach 271 MiB.
+`TestOversizedCommitsThatArriveTogetherTakeTurns` shows one cause: servers that find room at the same time all start. Letting each announce its turn for 30 ms first gained nothing on those cores (334 and 313 MiB), and was reverted.

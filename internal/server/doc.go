@@ -33,7 +33,7 @@
 // Of --memory, 48 MiB are for the program itself. Pebble's block cache gets an eighth of the rest, and the Go heap 90%
 // of the rest, less the block cache if cgo keeps that outside. Once a second, the cache gets what else in the heap is
 // not live, less headroom for the collector: about three fifths of a --memory of several GiB (runtime.go). Workers do
-// all reads of Pebble, never the event loop.
+// all reads of Pebble, never the event loop. memory_shares.go and node.DefaultLimits bound the work in progress.
 //
 // # Calls
 //
