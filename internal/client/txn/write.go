@@ -26,7 +26,7 @@ type change struct {
 	adds           []*wire.Add
 	groupChange    *wire.GroupChange
 	refIndex       *refIndex // of content, or of another version of it, or nil
-	operationBytes int32 // the size of edits and adds
+	operationBytes int32     // the size of edits and adds
 	kind           changeKind
 	clearsCounters bool
 	isInherited    bool // an earlier member of the batch was the last to change the body
