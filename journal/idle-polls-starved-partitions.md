@@ -17,4 +17,4 @@ Four consumers now take 0.6 s, and five 0.7 s.
 
 **Test.** `TestLongPollBeyondTheLimitIsRefusedOnlyWithoutTransactions`.
 
-**Cost.** None within the limit. Beyond it, each refused poll first reads the feed. A refused read, unlike a receive, does not advance its cursor.
+**Cost.** None within the limit. Beyond it, each refused poll first reads the feed: with 1,024 idle partitions, three servers use 0.33 to 0.35 cores together, against 0.18 to 0.20. A refused read, unlike a receive, does not advance its cursor.

@@ -17,4 +17,4 @@ That was an answer, and the next receive started at 3 s again.
 
 **Test.** `test_receive_keeps_its_longer_timeout_after_an_empty_page`.
 
-**Cost.** Each timeout before the batch still costs one lease of 10 s. After a timeout, an idle worker needs longer to leave the next paused server, until its next batch.
+**Cost.** Each timeout before the batch still costs one lease of 10 s, so that transaction arrives after 41 s, of which Python computes for 12. After a timeout, an idle worker needs longer to leave the next paused server, until its next batch.

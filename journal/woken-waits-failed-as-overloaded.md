@@ -22,3 +22,5 @@ Watches and live queries had no such failure: they repeat a refused request.
 "fewer transactions run than a server accepts requests, whatever it grants".
 
 **Cost.** A busy client's waits queue with its other transactions. One client runs 3,072 transactions at once on one server, where up to 4,096 could succeed.
+24,000 waits for one key all succeed, in TypeScript after 6 to 7 s. `bench regional` on the tiny fleet, with three servers on four shared cores, is unchanged:
+5,613 to 6,536 reassignments a second before and 5,848 to 6,533 after, with a p99 of 111 to 138 and 114 to 132 ms.
