@@ -7,10 +7,12 @@ A command has the addresses of both sites. The primary is lost while the standby
 | command | effect | cause | fix |
 |---|---|---|---|
 | `schema set`, and `SetSchema` and `DropSchema` in Go and TypeScript | It reported "in force" from a cluster that never had the schema, and violating writes committed. | The wait compared change counts of two clusters, and a promotion [raises them](numbers-across-promotions.md). The wait for an index already compared the clusters. | The same comparison. The outcome is reported as unknown, also after a planned switch. |
-| `import` | It reported 200,000 objects, of which the cluster had 50,601. | Each batch is repeated while the cluster is unavailable, and a change of clusters counts as that. | At its end, it checks that it is in its first cluster, or in the successor of a planned switch. Otherwise it fails, and says to run it again. |
+| `import` | It reported 200,000 objects, of which the cluster had 50,601. | Each batch is repeated while the cluster is unavailable, and a change of clusters counts as that. | After each batch, it checks that its cluster and term are the same, or follow a planned switch. Otherwise it fails at its end, and says to run it again. |
 
 The test also showed that an import failed with an unknown outcome if a batch was in flight during a planned switch. It now repeats that batch in the new cluster.
 
-**Cost.** An import that ends in its first cluster sends no further request. One that crosses two planned switches to a third cluster fails, although nothing is lost.
+The first fix compared only the first and the last cluster. A second test showed that it missed an unplanned promotion that was followed by a return to the first site.
+
+**Cost.** An import without a promotion sends no further request. One that commits nothing between two planned switches fails, although nothing is lost.
 
 **Tests.** `TestWaitForASchemaEndsInAnotherCluster` and `TestImportSurvivesOnlyALosslessPromotion` in `test/standby`, and TypeScript's "the wait for a schema does not take the counts of another cluster".

@@ -69,11 +69,14 @@ func newImportCommand() *cobra.Command {
 
 func importObjects(ctx context.Context, connected *session.Session, input io.Reader, options importer.Options, skipsPlacement bool, progress *progressPrinter) (string, error) {
 	progress.Start("importing objects", -1)
-	firstServer, err := connected.GetSessionServer(ctx)
+	losses, err := connected.NewLossDetector(ctx)
 	if err != nil {
 		return "", err
 	}
-	loader, err := bulk.NewLoader(ctx, connected, txn.Options{}, progress.Advance)
+	loader, err := bulk.NewLoader(ctx, connected, txn.Options{}, func(objectCount int) {
+		progress.Advance(objectCount)
+		_ = losses.Check(ctx) // the last check repeats a failure
+	})
 	if err != nil {
 		return "", err
 	}
@@ -101,7 +104,7 @@ func importObjects(ctx context.Context, connected *session.Session, input io.Rea
 	err = cmp.Or(err, placer.Finish()) // the rows before a fatal one are written too
 	count := progress.finish()
 	if err == nil {
-		if err := connected.CheckCommitsRetained(ctx, firstServer.ClusterID); err != nil {
+		if err := losses.Check(ctx); err != nil {
 			return "", fmt.Errorf("%w; run the import again", err)
 		}
 	}

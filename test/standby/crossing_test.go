@@ -27,9 +27,10 @@ func TestWaitForASchemaEndsInAnotherCluster(t *testing.T) {
 }
 
 func TestImportSurvivesOnlyALosslessPromotion(t *testing.T) {
-	for _, isLossless := range []bool{true, false} {
-		t.Run(fmt.Sprint("lossless=", isLossless), func(t *testing.T) {
+	for _, kind := range []string{"planned", "unplanned", "unplanned_and_back"} {
+		t.Run(kind, func(t *testing.T) {
 			north, south, _ := startPair(t)
+			isLossless := kind == "planned"
 			command := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), "import", "-", "--format=jsonl",
 				"--address", north.joinAddresses()+","+south.joinAddresses())
 			var output strings.Builder
@@ -46,9 +47,15 @@ func TestImportSurvivesOnlyALosslessPromotion(t *testing.T) {
 				north.forEachServer(north.Kill)
 				south.expectSuccess("cluster", "promote", "--accept-loss")
 			}
+			if kind == "unplanned_and_back" {
+				north.forEachServer(north.Restart)
+				north.waitUntilFenced()
+				south.forEachServer(south.Kill)
+				waitUntil(t, func() error { _, err := north.runCommand("cluster", "promote", "--accept-loss"); return err })
+			}
 			_, err = io.WriteString(input, `{"key": "last", "value": 1}`+"\n")
 			requireNoError(t, errors.Join(err, input.Close()))
-			if err := command.Wait(); (err == nil) != isLossless || !isLossless && !strings.Contains(output.String(), "without its last commits") {
+			if err := command.Wait(); (err == nil) != isLossless || !isLossless && !strings.Contains(output.String(), "may lack earlier commits") {
 				t.Errorf("the import has ended with %v and %q", err, &output)
 			}
 		})

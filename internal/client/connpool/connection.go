@@ -71,6 +71,9 @@ func (c *Connection) GetAddress() string { return c.address }
 // GetClusterID is valid once the connection has been opened.
 func (c *Connection) GetClusterID() uint64 { return c.sessionServer.ClusterID }
 
+// GetTerm returns the term of the server's cluster, as of the handshake.
+func (c *Connection) GetTerm() uint64 { return c.term }
+
 // GetStream returns the result of Environment.Dial.
 func (c *Connection) GetStream() Stream { return c.stream }
 

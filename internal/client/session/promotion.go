@@ -3,23 +3,52 @@ package session
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
-// CheckCommitsRetained returns nil if the session's cluster has every commit of the cluster with clusterID, because it
-// is that cluster, or has replaced it in a planned switch.
-func (s *Session) CheckCommitsRetained(ctx context.Context, clusterID uint64) error {
-	sessionServer, err := s.GetSessionServer(ctx)
-	if err != nil || sessionServer.ClusterID == clusterID {
+// primary identifies a cluster between two promotions.
+type primary struct{ clusterID, term uint64 }
+
+// LossDetector finds the promotions that may have lost a session's commits. It is safe for concurrent use.
+type LossDetector struct {
+	session *Session
+	mutex   sync.Mutex
+	current primary // has every commit since NewLossDetector
+}
+
+// NewLossDetector precedes the first commit.
+func (s *Session) NewLossDetector(ctx context.Context) (*LossDetector, error) {
+	first, err := s.getPrimary(ctx)
+	return &LossDetector{session: s, current: first}, err
+}
+
+func (s *Session) getPrimary(ctx context.Context) (primary, error) {
+	connection, err := s.GetSessionServerConnection(ctx)
+	if err != nil {
+		return primary{}, err
+	}
+	return primary{connection.GetClusterID(), connection.GetTerm()}, nil
+}
+
+// Check returns nil if the session's cluster has all its commits. It can follow one planned switch since its last success.
+func (d *LossDetector) Check(ctx context.Context) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	next, err := d.session.getPrimary(ctx)
+	if err != nil || next == d.current {
 		return err
 	}
-	response, err := s.CallAnyServer(ctx, &wire.AdminRequest{GetLayout: true})
+	response, err := d.session.callAnyServer(ctx, &wire.AdminRequest{GetLayout: true}, next.clusterID)
 	if err != nil {
-		return fmt.Errorf("cluster %016x has replaced cluster %016x, and may lack its last commits: %w", sessionServer.ClusterID, clusterID, err)
+		return fmt.Errorf("cluster %016x has been promoted, and may lack earlier commits: %w", next.clusterID, err)
 	}
-	if last := response.GetLayout().GetClusterRole().GetSuccession(); last.GetFormer().GetId() != clusterID || last.FirstCursor == "" {
-		return fmt.Errorf("cluster %016x has replaced cluster %016x without its last commits", sessionServer.ClusterID, clusterID)
+	role := response.GetLayout().GetClusterRole()
+	last := role.GetSuccession()
+	if former := last.GetFormer(); role.GetTerm() != next.term || last.GetFirstCursor() == "" || d.current != (primary{former.GetId(), former.GetTerm()}) {
+		return fmt.Errorf("cluster %016x has been promoted, and may lack earlier commits", next.clusterID)
 	}
+	d.current = next
 	return nil
 }
