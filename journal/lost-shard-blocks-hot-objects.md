@@ -61,8 +61,8 @@ workers per depot needed a lost key, partition or group every 100 ms. These are 
 | 1,000 a second | 40%, 13% | 100%, 100%, 96% | 169%, 99% | 100%, 100%, 100% |
 | closed loop | 18%, 12%, 9% | 80%, 77%, 95%, 90% | 45%, 62%, 51% | 85%, 82%, 126%, 111% |
 
-The last run of each row has the final code, and the others lack only the restriction to objects that have met the outage. So a closed loop does not reliably keep 90%. The machine's noise is as large as that gap,
-and no cause is known. Without the failing workers it kept 98% and 107%. One earlier run committed almost nothing even before the failure, at a load average of 147, and did not repeat.
+The last run of each row has the final code, and the others lack only the restriction to objects that have met the outage. So a closed loop does not reliably keep 90%. A model-run test measured 64 to 87%, also before these fixes,
+in a client whose commits meet the lost shard. The likely cause, which is not confirmed, is that `pauseIfUnavailable` turns off that client's direct routing after each refusal. Without the failing workers it kept 98% and 107%. One earlier run committed almost nothing even before the failure, at a load average of 147, and did not repeat.
 
 ## Cost
 
