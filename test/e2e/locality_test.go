@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/dalmoor-freight/qgraph"
@@ -42,12 +43,15 @@ func readAndWrite(t *testing.T, client *qgraph.Client, keys []string) (attemptCo
 	return uint64(stats.Attempts)
 }
 
-// checkReplicasAgree returns an error while a replica has applied less than another of its shard, so
-// that no vote is counted for the next transaction.
+// checkReplicasAgree returns an error while a replica has applied less than its log or another replica of its shard, so
+// that each vote is counted for its own transaction.
 func checkReplicasAgree(answers map[uint32]status.Answer) error {
 	appliedIndexes := map[uint32]uint64{}
 	for _, answer := range answers {
 		for _, replica := range answer.Status.GetReplicas() {
+			if replica.AppliedIndex < replica.LastIndex {
+				return fmt.Errorf("a replica of shard %d has applied index %d of %d", replica.Shard, replica.AppliedIndex, replica.LastIndex)
+			}
 			if other, found := appliedIndexes[replica.Shard]; found && other != replica.AppliedIndex {
 				return fmt.Errorf("replicas of shard %d have applied indexes %d and %d", replica.Shard, other, replica.AppliedIndex)
 			}
@@ -93,41 +97,90 @@ func subtractCounters(after, before map[uint32]status.Answer) counterDeltas {
 	return deltas
 }
 
+// fetchStoredLayout reads the layout from shard 0, so it has every change that the controller has committed.
+func fetchStoredLayout(t *testing.T, address string) (layout *wire.Layout) {
+	t.Helper()
+	waitUntil(t, func() error {
+		response, err := status.Caller{}.Call(newStepContext(t), address, &wire.AdminRequest{GetLayout: true, IsLinearizable: true})
+		layout = response.GetLayout()
+		return err
+	})
+	return layout
+}
+
+// commitMeasurement has the counters of one transaction, during which the layout did not change.
+type commitMeasurement struct {
+	layout       *wire.Layout
+	deltas       counterDeltas
+	attemptCount uint64
+	writeCount   int // of each key, including the discarded transactions
+}
+
+// measureCommit repeats the transaction if the controller has changed the layout meanwhile, because that is a commit too. It does
+// so when a server has stalled for seconds.
+func measureCommit(t *testing.T, client *qgraph.Client, address string, keys []string) (m commitMeasurement) {
+	t.Helper()
+	const maxWriteCount = 10
+	for m.writeCount = 1; m.writeCount <= maxWriteCount; m.writeCount++ {
+		var before map[uint32]status.Answer
+		waitUntil(t, func() error {
+			m.layout = fetchStoredLayout(t, address)
+			before = fetchAllStatuses(t, m.layout)
+			for server, answer := range before {
+				if answer.Status.LayoutVersion != m.layout.Version {
+					return fmt.Errorf("server %d has layout %d, expected %d", server, answer.Status.LayoutVersion, m.layout.Version)
+				}
+			}
+			return checkReplicasAgree(before)
+		})
+		replicaCounts, _ := countReplicas(m.layout, keys)
+		m.attemptCount = readAndWrite(t, client, keys)
+		hasLayoutChanged := false
+		waitUntil(t, func() error {
+			after := fetchAllStatuses(t, m.layout)
+			if hasLayoutChanged = fetchStoredLayout(t, address).Version != m.layout.Version; hasLayoutChanged {
+				return nil
+			}
+			m.deltas = subtractCounters(after, before)
+			for server, replicaCount := range replicaCounts {
+				if m.deltas["votes_applied"][server] < replicaCount {
+					return fmt.Errorf("votes applied by server: %v, expected %v", m.deltas["votes_applied"], replicaCounts)
+				}
+			}
+			return checkReplicasAgree(after)
+		})
+		if !hasLayoutChanged {
+			return m
+		}
+		t.Logf("layout %d has changed during the transaction on %v", m.layout.Version, keys)
+	}
+	t.Fatalf("the layout has changed during each of %d transactions", maxWriteCount)
+	return m
+}
+
 func TestCommitInvolvesOnlyItsCoordinatorAndReplicas(t *testing.T) {
 	const serverCount, sessionServer = 30, 1
 	local := clustertest.Start(t, devcluster.Config{ServerCount: serverCount})
-	var caller status.Caller
-	layout, err := caller.FetchLayout(newStepContext(t), local.GetAddresses()...)
-	requireNoError(t, err)
+	address := local.GetAddresses()[sessionServer-1]
 	// With discovery, the client would leave a session server that is late on a busy machine.
-	client := connect(t, qgraph.Config{Addresses: local.GetAddresses()[sessionServer-1 : sessionServer], DisableDiscovery: true})
+	client := connect(t, qgraph.Config{Addresses: []string{address}, DisableDiscovery: true})
 
 	var keysWithoutSessionServer []string
+	var expectedValue string // of those keys, after one more transaction
 	hasSingleAttempt := false
 	for transaction := range 12 {
 		var keys []string
 		for index := range 1 + transaction%4 {
 			keys = append(keys, fmt.Sprintf("object/%d/%d", transaction, index))
 		}
-		replicaCounts, shardCount := countReplicas(layout, keys)
-		before := fetchAllStatuses(t, layout)
-		attemptCount := readAndWrite(t, client, keys)
+		measured := measureCommit(t, client, address, keys)
+		deltas, attemptCount := measured.deltas, measured.attemptCount
+		replicaCounts, shardCount := countReplicas(measured.layout, keys)
 		hasSingleAttempt = hasSingleAttempt || attemptCount == 1 && shardCount > 1
-		var deltas counterDeltas
-		waitUntil(t, func() error {
-			after := fetchAllStatuses(t, layout)
-			deltas = subtractCounters(after, before)
-			for server, replicaCount := range replicaCounts {
-				if deltas["votes_applied"][server] < replicaCount {
-					return fmt.Errorf("votes applied by server: %v, expected %v", deltas["votes_applied"], replicaCounts)
-				}
-			}
-			return checkReplicasAgree(after)
-		})
 		t.Logf("%d shards on %d servers: %v", shardCount, len(replicaCounts), deltas)
 		checkLocality(t, deltas, replicaCounts, shardCount, attemptCount, sessionServer)
 		if shardCount == 2 && replicaCounts[sessionServer] == 0 {
-			keysWithoutSessionServer = keys
+			keysWithoutSessionServer, expectedValue = keys, strings.Repeat("+", measured.writeCount+1)
 		}
 	}
 
@@ -139,15 +192,15 @@ func TestCommitInvolvesOnlyItsCoordinatorAndReplicas(t *testing.T) {
 	if keysWithoutSessionServer == nil {
 		t.Fatal("the session server is a replica in every transaction on two shards")
 	}
-	replicaCounts, _ := countReplicas(layout, keysWithoutSessionServer)
+	replicaCounts, _ := countReplicas(fetchStoredLayout(t, address), keysWithoutSessionServer)
 	for server := uint32(1); server <= serverCount; server++ {
 		if server != sessionServer && replicaCounts[server] == 0 {
 			requireNoError(t, local.Kill(int(server-1)))
 		}
 	}
 	readAndWrite(t, client, keysWithoutSessionServer)
-	if objects := getObjects(t, client, keysWithoutSessionServer...); slices.ContainsFunc(objects, func(o qgraph.Object) bool { return string(o.Value) != "++" }) {
-		t.Errorf("got %v, expected the value ++ twice", objects)
+	if objects := getObjects(t, client, keysWithoutSessionServer...); slices.ContainsFunc(objects, func(o qgraph.Object) bool { return string(o.Value) != expectedValue }) {
+		t.Errorf("got %v, expected the value %s twice", objects, expectedValue)
 	}
 }
 

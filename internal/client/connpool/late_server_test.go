@@ -1,6 +1,8 @@
 package connpool
 
 import (
+	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -8,14 +10,16 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/net/transport"
 	"github.com/dalmoor-freight/qgraph/internal/testing/bubble"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 const lateServerAddress = "s1:7400"
 
-// lateEnvironment has one server, which answers every eighth ping late, but before it times out.
+// lateEnvironment has servers that answer every eighth ping late, but before it times out.
 type lateEnvironment struct {
 	stubEnvironment
-	dialCount atomic.Int64
+	otherAddresses []string // of the servers besides lateServerAddress
+	dialCount      atomic.Int64
 }
 
 type lateStream struct {
@@ -34,7 +38,8 @@ func (s *lateStream) Send(*transport.Frame) {
 
 func (e *lateEnvironment) Dial(c *Connection) Stream {
 	e.dialCount.Add(1)
-	welcome := &wire.Welcome{ClusterId: 1, ShardCount: 1, Server: 1, Addresses: []string{lateServerAddress}}
+	addresses := append([]string{lateServerAddress}, e.otherAddresses...)
+	welcome := &wire.Welcome{ClusterId: 1, ShardCount: 1, Server: uint32(1 + max(slices.Index(addresses, c.address), 0)), Addresses: addresses}
 	time.AfterFunc(time.Millisecond, func() {
 		if err := c.CheckWelcome(welcome); err != nil {
 			c.HandleClose(err)
@@ -47,9 +52,25 @@ func (e *lateEnvironment) Dial(c *Connection) Stream {
 
 // Each dial is a TLS handshake, so those of thousands of clients would keep a busy server late.
 func TestLateServerIsNotDialedAgainAtItsOwnAddress(t *testing.T) {
+	if dialCount := countFurtherDials(t, Config{Addresses: []string{lateServerAddress}, DisableDiscovery: true}); dialCount != 0 {
+		t.Errorf("the client dialed %d more times, expected 0", dialCount)
+	}
+}
+
+func TestSessionServerThatIsOftenLateCausesFewDials(t *testing.T) {
+	const maxDialCount = 25
+	var violation error
+	if dialCount := countFurtherDials(t, Config{Addresses: []string{lateServerAddress}}, "s2:7400", "s3:7400"); dialCount > maxDialCount {
+		violation = fmt.Errorf("the client dialed %d more times, expected at most %d", dialCount, maxDialCount)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+// countFurtherDials returns the number of dials in the two minutes after the first, during which a response is due.
+func countFurtherDials(t *testing.T, config Config, otherAddresses ...string) (dialCount int64) {
 	bubble.Run(t, func(t *testing.T) {
-		environment := new(lateEnvironment)
-		p := New(Config{Addresses: []string{lateServerAddress}, DisableDiscovery: true}, environment)
+		environment := &lateEnvironment{otherAddresses: otherAddresses}
+		p := New(config, environment)
 		defer p.Close()
 		c, err := p.GetSessionServerConnection(t.Context())
 		if err != nil {
@@ -60,10 +81,12 @@ func TestLateServerIsNotDialedAgainAtItsOwnAddress(t *testing.T) {
 		c.mutex.Unlock()
 		p.requestTick(tickInterval)
 		time.Sleep(2 * time.Minute)
-		if dialCount := environment.dialCount.Load(); dialCount != 1 {
-			t.Errorf("the client dialed %d times, expected once", dialCount)
+		if p.FindSessionServerConnection() != c {
+			t.Error("the client left its session server, which has answered every ping in time")
 		}
+		dialCount = environment.dialCount.Load() - 1
 	})
+	return dialCount
 }
 
 // A call that is not a watcher's shortens the wait at once.

@@ -170,12 +170,17 @@ func (c *modelCluster) expectEmptyQueue(t *testing.T) {
 func TestLastingOverloadIsRefusedAtOnceAndKeepsGoodput(t *testing.T) {
 	const maxLateFailureCount = 4571 // as many reached their deadlines in the queue of release 141b739
 	for name, setting := range map[string]struct {
-		load    float64
-		timeout time.Duration
-	}{"slight": {1.2, time.Hour}, "triple": {3, time.Hour}, "short timeouts": {3, 100 * time.Millisecond}} {
+		load                   float64
+		timeout, maxQueueDelay time.Duration
+	}{
+		"slight": {1.2, time.Hour, 100 * time.Millisecond}, "triple": {3, time.Hour, 100 * time.Millisecond},
+		"short timeouts": {3, 100 * time.Millisecond, 100 * time.Millisecond},
+		// TestLastingOverloadWithLongTimeoutsIsRefusedByDefault has the default with a timeout of an hour.
+		"triple by default": {3, 3 * time.Second, 0}, "short timeouts by default": {3, 100 * time.Millisecond, 0},
+	} {
 		t.Run(name, func(t *testing.T) {
 			runModel(t, func(t *testing.T, c *modelCluster) {
-				c.maxQueueDelay = 100 * time.Millisecond
+				c.maxQueueDelay = setting.maxQueueDelay
 				c.offer(t, 0.2, time.Second, setting.timeout)
 				if goodput := c.offer(t, setting.load, 5*time.Second, setting.timeout); goodput < 0.95 || c.refusedCount.Load() == 0 {
 					t.Errorf("the goodput is %.2f of the capacity with %d refusals, expected all of it and some refusals", goodput, c.refusedCount.Load())
@@ -235,15 +240,35 @@ func TestClosedLoopRecoversFromARefusalByAServer(t *testing.T) {
 }
 
 func TestRefusalsEndWhenAnOutageFollowsAnOverload(t *testing.T) {
-	runModel(t, func(t *testing.T, c *modelCluster) {
-		c.maxQueueDelay = 700 * time.Millisecond
-		c.offer(t, 2, 3*time.Second, time.Hour)
-		for index := range 2000 {
-			if time.Sleep(time.Millisecond); index == 1500 {
-				c.refusedCount.Store(0)
+	for _, setting := range []struct{ timeout, maxQueueDelay time.Duration }{{time.Hour, 700 * time.Millisecond}, {3 * time.Second, 0}} {
+		runModel(t, func(t *testing.T, c *modelCluster) {
+			c.maxQueueDelay = setting.maxQueueDelay
+			if c.offer(t, 2, 3*time.Second, setting.timeout); c.refusedCount.Load() == 0 {
+				t.Errorf("with %+v, nothing was refused at twice the capacity", setting)
 			}
-			c.transactions.Go(func() { c.runTransaction(t, t.Context(), func() { time.Sleep(5 * time.Second) }) })
+			for index := range 2000 {
+				if time.Sleep(time.Millisecond); index == 1500 {
+					c.refusedCount.Store(0)
+				}
+				c.transactions.Go(func() { c.runTransaction(t, t.Context(), func() { time.Sleep(5 * time.Second) }) })
+			}
+			c.expectNoRefusal(t)
+		})
+	}
+}
+
+func TestWorkerPoolThatGrowsToTheCapacityIsNotRefused(t *testing.T) {
+	runModel(t, func(t *testing.T, c *modelCluster) {
+		end := time.Now().Add(4 * time.Second)
+		for range modelCapacity {
+			time.Sleep(time.Second / modelCapacity)
+			c.transactions.Go(func() {
+				for time.Now().Before(end) {
+					c.runTransaction(t, t.Context(), c.commit)
+				}
+			})
 		}
+		c.transactions.Wait()
 		c.expectNoRefusal(t)
 	})
 }
@@ -385,6 +410,18 @@ func TestOverloadThatFitsTheMaxQueueDelayIsQueued(t *testing.T) {
 		c.offer(t, 1.3, 3*time.Second, time.Hour)
 		c.expectNoRefusal(t)
 		if c.offer(t, 3, 2*time.Second, time.Hour); c.refusedCount.Load() == 0 {
+			t.Error("nothing was refused at three times the capacity")
+		}
+	})
+}
+
+func TestOverloadThatEndsWithinTwoSecondsIsQueued(t *testing.T) {
+	const timeout = 3 * time.Second
+	runModel(t, func(t *testing.T, c *modelCluster) {
+		c.offer(t, 0.2, time.Second, timeout)
+		c.offer(t, 1.3, 2*time.Second, timeout)
+		c.expectNoRefusal(t)
+		if c.offer(t, 3, 2*time.Second, timeout); c.refusedCount.Load() == 0 {
 			t.Error("nothing was refused at three times the capacity")
 		}
 	})

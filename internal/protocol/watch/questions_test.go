@@ -1,9 +1,11 @@
 package watch
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 func (h *harness) sendToPublisher(server uint32, subscription *wire.WatchSubscription) {
@@ -100,6 +102,17 @@ func (h *harness) useColdLeaders() *coldLeaders {
 
 // Each storage read ends before the next tick, so the disk is not the limit.
 func TestLeaderWithAColdCacheAnswersAsFastAsItsDiskAllows(t *testing.T) {
+	if err := checkColdCacheTicks(t, false); err != nil {
+		t.Error(err)
+	}
+}
+
+// The disk could run any number of reads at once, but maxReadCount limits them.
+func TestLeaderWhoseReadsTakeATickAnswersAsFastAsItsDiskAllows(t *testing.T) {
+	knownbug.ExpectFailure(t, checkColdCacheTicks(t, true))
+}
+
+func checkColdCacheTicks(t *testing.T, isReadOneTickLong bool) error {
 	const keyCount = 10_000
 	countTicks := func(isCached bool) (tickCount int) {
 		h, keys := newHarness(1<<30), listTaggedKeys("watched", keyCount)
@@ -112,7 +125,8 @@ func TestLeaderWithAColdCacheAnswersAsFastAsItsDiskAllows(t *testing.T) {
 			if tickCount == keyCount {
 				t.Fatalf("questions remain after %d ticks", tickCount)
 			}
-			for answerCount += len(h.tickPublisher()); len(leaders.pendingReads) > 0; {
+			answerCount += len(h.tickPublisher())
+			for remainingCount := len(leaders.pendingReads); len(leaders.pendingReads) > 0 && (remainingCount > 0 || !isReadOneTickLong); remainingCount-- {
 				loaded := leaders.pendingReads[0]
 				leaders.pendingReads = leaders.pendingReads[1:]
 				loaded(nil)
@@ -122,8 +136,9 @@ func TestLeaderWithAColdCacheAnswersAsFastAsItsDiskAllows(t *testing.T) {
 		return tickCount
 	}
 	if warm, cold := countTicks(true), countTicks(false); cold > 2*warm {
-		t.Fatalf("%d versions took %d ticks from storage and %d from the cache, expected at most twice as many", keyCount, cold, warm)
+		return fmt.Errorf("%d versions took %d ticks from storage and %d from the cache, expected at most twice as many", keyCount, cold, warm)
 	}
+	return nil
 }
 
 // No read ends, as if the disk had stalled. Those of an ended leadership never report.

@@ -429,7 +429,7 @@ func (f *fixture) startWorkers(count int, period *atomic.Pointer[outcomeCounts])
 				increment := func(tx *qgraph.Tx) error { return incrementAll(tx, keys...) }
 				ctx, cancel := context.WithTimeout(context.Background(), f.timeout)
 				counts, start := period.Load(), time.Now()
-				err := client.Update(ctx, increment, qgraph.WithMaxQueueDelay(qgraph.UnlimitedQueueDelay))
+				err := client.Update(ctx, increment)
 				latency := time.Since(start)
 				if cancel(); err == nil {
 					counts.committed.Add(1)

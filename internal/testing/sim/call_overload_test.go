@@ -9,6 +9,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/testing/bench/generator"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 	"github.com/dalmoor-freight/qgraph/internal/testing/mixedload"
 )
 
@@ -74,23 +75,40 @@ func checkOverloadedCalls(t *testing.T, maxQueueDelay time.Duration) error {
 // Small calls at this rate slightly exceed the capacity. Large ones are 7.5 times that.
 func TestTenThousandCallsPerSecondCommitOrAreRefusedEarly(t *testing.T) {
 	t.Parallel()
-	const seconds, load, maxRefusalMs = 3, 10_000.0 / saturableCapacity, 100
-	checkCalls := func(t *testing.T, valueBytes int, minGoodput float64) {
-		t.Parallel()
-		var pendingCount *int
-		calls := runSaturable(t, seconds, func(c *saturableCluster) {
-			c.maxQueueDelay = interactiveQueueDelay
-			pendingCount = c.offerCalls(load, seconds*time.Second, valueBytes)
-		})["calls"]
-		if t.Logf("%.0f commits a second", calls.PerSecond); calls.PerSecond < minGoodput {
-			t.Errorf("expected at least %v commits a second", minGoodput)
-		}
-		if *pendingCount > 0 || calls.ErrorP99 > maxRefusalMs {
-			t.Errorf("got %d unknown outcomes and refusals within %v ms, expected 0 and at most %d", *pendingCount, calls.ErrorP99, maxRefusalMs)
-		}
+	for name, test := range map[string]struct {
+		valueBytes    int
+		minGoodput    float64
+		maxQueueDelay time.Duration
+	}{"small": {0, 6000, interactiveQueueDelay}, "small by default": {0, 6000, 0}, "large": {16 << 10, 1000, interactiveQueueDelay}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if err := checkTenThousandCalls(t, test.valueBytes, test.minGoodput, test.maxQueueDelay); err != nil {
+				t.Error(err)
+			}
+		})
 	}
-	t.Run("small", func(t *testing.T) { checkCalls(t, 0, 6000) })
-	t.Run("large", func(t *testing.T) { checkCalls(t, 16<<10, 1000) })
+}
+
+func TestTenThousandLargeCallsPerSecondAreRefusedEarlyByDefault(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, checkTenThousandCalls(t, 16<<10, 1000, 0))
+}
+
+// checkTenThousandCalls returns an error if refusals are late. Any other violation fails t.
+func checkTenThousandCalls(t *testing.T, valueBytes int, minGoodput float64, maxQueueDelay time.Duration) error {
+	const seconds, load, maxRefusalMs = 3, 10_000.0 / saturableCapacity, 100
+	var pendingCount *int
+	calls := runSaturable(t, seconds, func(c *saturableCluster) {
+		c.maxQueueDelay = maxQueueDelay
+		pendingCount = c.offerCalls(load, seconds*time.Second, valueBytes)
+	})["calls"]
+	if t.Logf("%.0f commits a second", calls.PerSecond); *pendingCount > 0 || calls.PerSecond < minGoodput {
+		t.Errorf("got %d unknown outcomes, expected 0 and at least %v commits a second", *pendingCount, minGoodput)
+	}
+	if calls.ErrorP99 > maxRefusalMs {
+		return fmt.Errorf("the p99 of the refusals is %v ms, expected at most %d", calls.ErrorP99, maxRefusalMs)
+	}
+	return nil
 }
 
 // No limit slows a client that runs one transaction, so the calls' workers would otherwise bear the whole reduction.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
 )
 
@@ -14,6 +15,8 @@ const maxServerCount = 11
 // config is everything that a seed draws before the run starts.
 type config struct {
 	usesRealPlacement bool // instead of random replica sets
+	// firstClusterVersion is that of the first layout. Zero means wire.BinaryVersion.
+	firstClusterVersion wire.ClusterVersion
 	// transferBytesPerSecond, unless 0, limits the checkpoint chunks on each link. Later batches wait behind them.
 	transferBytesPerSecond int
 	// changeCapacityBytes, unless 0, is the size of a change log above which its disk is nearly full.

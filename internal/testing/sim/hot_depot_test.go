@@ -10,6 +10,7 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 const (
@@ -346,6 +347,13 @@ func TestOverloadedHotObjectKeepsItsGoodputAndSparesColdTransactions(t *testing.
 	if commitCount < 1500 {
 		t.Errorf("%d commits in all, expected at least 1500", commitCount)
 	}
+	t.Run("refusals from the onset", func(t *testing.T) {
+		var violation error
+		if p95 := findPercentile(slices.Concat(onset.errorLatencies, hot.errorLatencies), 95); p95 > 10*time.Millisecond {
+			violation = fmt.Errorf("the p95 of all refusals is %v, expected at most 10ms", p95)
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
 }
 
 // A batch that has not read the hot object gets no dependent vote, so only larger batches can raise the throughput.

@@ -57,7 +57,7 @@ func (c *client) runBuilderTasks(_ context.Context, count int, run func(context.
 }
 
 func (a *indexAdministration) sendRequest(c *client, t *task, request *wire.IndexRequest) ([]*wire.IndexStatus, error) {
-	response, err := indexbuilder.HandleRequest(t, c.engine, uint32(a.simulation.config.shardCount), wire.BinaryVersion, request)
+	response, err := indexbuilder.HandleRequest(t, c.engine, uint32(a.simulation.config.shardCount), a.simulation.layout.ClusterVersion, request)
 	return response.GetIndexes(), err
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -21,7 +22,7 @@ func (s *simulation) addServer(layout *wire.Layout) *server {
 
 func (s *simulation) createLayout() {
 	s.layout = &wire.Layout{ClusterId: s.random.Uint64() | 1, Version: 1, FaultTolerance: uint32(s.config.faultTolerance)}
-	s.layout.ClusterVersion = wire.BinaryVersion
+	s.layout.ClusterVersion = cmp.Or(s.config.firstClusterVersion, wire.BinaryVersion)
 	if s.config.feed.startsAt == 0 {
 		s.layout.ChangeRetention = s.config.feed.retention
 	}

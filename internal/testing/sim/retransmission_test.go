@@ -9,9 +9,20 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
-// Each loss stalls its link for retransmissionTimeout. That is an upper bound, since TCP repairs a busy link sooner.
+func TestOnePercentPacketLossFailsNoneOf2000UpdatesPerSecond(t *testing.T) {
+	t.Parallel()
+	if err := runUpdatesWithPacketLoss(t, 2000, 4*time.Second, 1); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestOnePercentPacketLossFailsNoTransaction(t *testing.T) {
 	t.Parallel()
+	knownbug.ExpectFailure(t, runUpdatesWithPacketLoss(t, 4000, 6*time.Second, 4)) // about one round in five has no failure
+}
+
+// Each loss stalls its link for retransmissionTimeout. That is an upper bound, since TCP repairs a busy link sooner.
+func runUpdatesWithPacketLoss(t *testing.T, rate float64, roundDuration time.Duration, roundCount int) (violation error) {
 	c := startDepotClusterWith(t, hotRoundTrip, 5, 1)
 	drawUpdate := func() func(*txn.Tx) error {
 		keys := []string{fmt.Sprint(c.random.Uint64()), fmt.Sprint(c.random.Uint64())}
@@ -23,7 +34,7 @@ func TestOnePercentPacketLossFailsNoTransaction(t *testing.T) {
 		})
 	}
 	runUpdates := func(duration time.Duration) error {
-		updates := c.startStream("updates", 4000, duration, drawUpdate)
+		updates := c.startStream("updates", rate, duration, drawUpdate)
 		if c.advance(duration + hotTimeout); updates.lastError == nil {
 			return nil
 		}
@@ -34,9 +45,8 @@ func TestOnePercentPacketLossFailsNoTransaction(t *testing.T) {
 		t.Fatalf("without packet loss: %v", err)
 	}
 	c.noise.retransmission = 0.01
-	var violation error
-	for round := 0; round < 4 && violation == nil; round++ { // about one round in five has no failure
-		violation = runUpdates(6 * time.Second)
+	for round := 0; round < roundCount && violation == nil; round++ {
+		violation = runUpdates(roundDuration)
 	}
-	knownbug.ExpectFailure(t, violation)
+	return violation
 }

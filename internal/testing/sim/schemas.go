@@ -22,7 +22,7 @@ func (a *indexAdministration) startSchemaChanges() {
 	s := a.simulation
 	a.startLoop(func(c *client, t *task) (time.Duration, error) {
 		send := func(request *wire.SchemaRequest) (*wire.SchemaResponse, error) {
-			response, err := indexbuilder.HandleRequest(t, c.engine, uint32(s.config.shardCount), wire.BinaryVersion, &wire.IndexRequest{Schemas: request})
+			response, err := indexbuilder.HandleRequest(t, c.engine, uint32(s.config.shardCount), s.layout.ClusterVersion, &wire.IndexRequest{Schemas: request})
 			return response.GetSchemas(), err
 		}
 		listed, err := send(new(wire.SchemaRequest))

@@ -12,6 +12,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 const boardObjectBytes = 1000
@@ -124,22 +125,16 @@ func TestWatchesContinueWithoutTransferringUnchangedObjects(t *testing.T) {
 				s.waitForBoards(boards, expected)
 
 				var clientBodyCount, pushedBodyCount, clientBytes int
-				countBodies := func(items ...*wire.Item) int {
-					return len(slices.DeleteFunc(slices.Clone(items), func(item *wire.Item) bool { return len(item.Content) == 0 }))
-				}
 				s.observeResponses = func(batch *wire.ResponseBatch) {
 					clientBytes += batch.SizeVT()
-					for _, response := range batch.Responses {
-						clientBodyCount += countBodies(response.Items...)
-					}
-					for _, frame := range batch.WatchFrames {
-						clientBodyCount += countBodies(frame.Items...)
-					}
+					clientBodyCount += len(listItemsWithBodies(batch))
 				}
 				s.triggers = []*trigger{{step: protocolStep{matches: func(batch *wire.PeerBatch) bool {
 					for _, push := range batch.WatchPushes {
 						for _, change := range push.Changes {
-							pushedBodyCount += countBodies(change.Item)
+							if len(change.Item.Content) > 0 {
+								pushedBodyCount++
+							}
 						}
 					}
 					return false
@@ -171,4 +166,55 @@ func TestWatchesContinueWithoutTransferringUnchangedObjects(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The boards reconnect at once, so some of the commits meet their loads. A body of an unchanged object fails t.
+func TestCommitDuringAWatchLoadIsTransferredOnce(t *testing.T) {
+	t.Parallel()
+	const boardCount, objectCount, shardCount, prefix = 8, 113, 8, "{depot}/"
+	var violation error
+	for commitDelay := time.Duration(0); commitDelay < 20*time.Millisecond; commitDelay += time.Millisecond {
+		s := startBoardCluster(t, 5, shardCount)
+		values, expected := map[string]string{}, map[string]string{}
+		for i := range objectCount {
+			values[fmt.Sprint(prefix, i)] = "first"
+		}
+		s.writeBoardValues(nil, values, expected)
+		others := s.listOtherServers(s.waitForLeader(keyspace.FindShard(prefix, shardCount)).server)
+		var boards []*board
+		for range boardCount {
+			boards = append(boards, s.startBoard(txn.WatchOptions{Prefixes: []string{prefix}}, others[:1]))
+		}
+		s.waitForBoards(boards, expected)
+
+		changes := map[string]string{prefix + "0": "edited", prefix + "1": "", prefix + "new": "created"}
+		bodyCount := 0
+		s.observeResponses = func(batch *wire.ResponseBatch) {
+			for _, item := range listItemsWithBodies(batch) {
+				if bodyCount++; bytes.Contains(item.Content, []byte("first")) {
+					t.Errorf("with a commit after %v, a board has received an unchanged object again", commitDelay)
+				}
+			}
+		}
+		for _, b := range boards {
+			b.client.sessionServers = others[1:2]
+		}
+		s.killServer(others[0], false, time.Hour)
+		s.runFor(commitDelay)
+		s.writeBoardValues(others[2:], changes, expected)
+		if s.waitForBoards(boards, expected); bodyCount > boardCount*len(changes) {
+			violation = fmt.Errorf("with a commit after %v, %d boards have received %d bodies, expected at most %d each", commitDelay, boardCount, bodyCount, len(changes))
+		}
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+func listItemsWithBodies(batch *wire.ResponseBatch) (items []*wire.Item) {
+	for _, response := range batch.Responses {
+		items = append(items, response.Items...)
+	}
+	for _, frame := range batch.WatchFrames {
+		items = append(items, frame.Items...)
+	}
+	return slices.DeleteFunc(items, func(item *wire.Item) bool { return len(item.Content) == 0 })
 }
