@@ -56,8 +56,8 @@ func TestHelperPoolLosesNoWakeup(t *testing.T) {
 	defer poller.Close()
 	pool := newHelperPool(poller, new(handoffMonitor), func() bool { return false }, newTaskQueue(nil), reservedThreadCount+1)
 	goroutines.Go(func() { pool.serve(ctx, 0) })
-	for round := range 200 {
-		for start := time.Now(); time.Since(start) < helperSpinTimeout*time.Duration(90+round%40)/100; {
+	for round := range 500 {
+		for start := time.Now(); time.Since(start) < helperSpinTimeout*time.Duration(75+round%55)/100; {
 		}
 		var started sync.WaitGroup
 		started.Add(2)

@@ -131,7 +131,8 @@ func TestIncompleteFramesShareOneBudget(t *testing.T) {
 	for name, start := range map[string]func(*testing.T, int, server.Config) ([]*testServer, []string){"new": startServers, "running": startCluster} {
 		t.Run(name, func(t *testing.T) {
 			const frameBytes = 80 << 20 // the budget is 16 MiB, and one frame
-			servers, addresses := start(t, 1, server.Config{MemoryBytes: 256 << 20})
+			// The timeout of the first frame would free its memory without any budget.
+			servers, addresses := start(t, 1, server.Config{MemoryBytes: 256 << 20, FrameTimeout: time.Hour})
 			incomplete := append(encodeHeader(frameBytes), make([]byte, frameBytes-1)...)
 			first, socket, _ := openSession(t, addresses[0])
 			_, err := socket.Write(incomplete)
@@ -151,6 +152,8 @@ func TestIncompleteFramesShareOneBudget(t *testing.T) {
 				}
 			}
 			waitForPage(t, servers[0].config.HTTPAddress, "/metrics", "qgraph_incomplete_frame_bytes 8.38")
+			_, err = servers[0].callAdmin(t, &wire.AdminRequest{GetLayout: true})
+			requireSuccess(t, err)
 			third, _, _ := openSession(t, addresses[0])
 			medium := newReadRequest()
 			medium.Id, medium.GetRead().Keys = 1, []string{strings.Repeat("k", 1<<20)}

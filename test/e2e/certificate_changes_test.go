@@ -90,11 +90,17 @@ func TestServerWithAnExpiredCertificateIsNotReady(t *testing.T) {
 		}
 		return nil
 	})
-	if c.checkResponse(t, 0, "/healthz", "", "200 OK") == nil {
-		t.Error("/healthz succeeds after the expiry of the server's certificate")
+	expectUnhealthy := func() {
+		for range 10 {
+			if time.Sleep(100 * time.Millisecond); c.checkResponse(t, 0, "/healthz", "", "200 OK") == nil {
+				t.Fatal("/healthz succeeds after the expiry of the server's certificate")
+			}
+		}
 	}
+	expectUnhealthy()
 	c.waitForResponse(t, 0, "/healthz", "", "certificate is invalid")
 	expectLeadershipToLeaveFirstServer(t, c)
+	expectUnhealthy()
 	requireNoError(t, os.Remove(c.issuer.GetServerPath("s1")))
 	requireNoError(t, c.issuer.IssueServer("s1", []string{"127.0.0.1"}, time.Hour))
 	c.waitUntilHealthy(t)

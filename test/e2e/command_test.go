@@ -247,6 +247,8 @@ func TestInitCreatesAClusterOnce(t *testing.T) {
 		return nil
 	})
 	expectFailure(t, "shard", "get", address, "key")
+	// It finds the existing cluster, and waits until that is ready.
+	expectFailure(t, "--timeout 1s expired", "init", "--fault-tolerance", "0", "--timeout", "1s", addresses[0])
 }
 
 func TestBadArgumentsFail(t *testing.T) {

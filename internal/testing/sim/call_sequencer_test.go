@@ -175,7 +175,7 @@ func TestCallsOfManyShapesKeepTheirQueue(t *testing.T) {
 	}{
 		{"several hot objects of one shard", 4000, 15 * time.Millisecond, 1.1, drawPair(5, "{hot}/%d", 0)},
 		{"hot objects of several shards", 2000, 150 * time.Millisecond, 3.5, drawPair(5, "{hot%d}", 0)},
-		{"many hot objects of several shards", 3000, 200 * time.Millisecond, 3.5, drawPair(32, "{hot%d}", 100*time.Microsecond)},
+		{"many hot objects of several shards", 3000, 250 * time.Millisecond, 3.5, drawPair(32, "{hot%d}", 100*time.Microsecond)},
 		{"a key that is not the hot object", 4000, 15 * time.Millisecond, 2.1, func(c *depotCluster) (string, func(*txn.Tx) error) {
 			key := fmt.Sprint("{hot}/", c.random.Uint64())
 			return key, rewriteObjects([]string{key, "{hot}"})

@@ -43,13 +43,16 @@ func (s *simulation) restartAtOnce(t *testing.T, v *server) *process {
 // Each commit is a small delta in the write-ahead log, and a whole object in the change log, where most have expired.
 func TestReplayBuffersABoundedAmountOfChanges(t *testing.T) {
 	t.Parallel()
-	const commitCount, retainedBytes = 400, 1 << 20
+	const commitCount, retainedBytes, maxLogBytes = 400, 1 << 20, 6 << 20
 	s, keys, restarted := startClusterForReplay(t, 1, retainedBytes)
 	for range commitCount {
 		s.mustCommit(t, appendToValues("x", keys[0]))
 	}
 	s.runFor(5 * time.Second)
 	previousBytes := getGauge(restarted, "change_log_bytes")
+	if previousBytes > maxLogBytes {
+		t.Fatalf("the change log has %d bytes before the restart, expected at most %d", previousBytes, maxLogBytes)
+	}
 	p := s.restartAtOnce(t, restarted)
 	if bufferedBytes := p.node.GetBufferedChangeBytes(); bufferedBytes > retainedBytes {
 		t.Errorf("the replay has buffered %d bytes of changes, expected at most %d; the whole log had %d", bufferedBytes, retainedBytes, previousBytes)

@@ -9,20 +9,30 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
+// About one cluster in five has a failure, and only in the first seconds of the loss.
 func TestOnePercentPacketLossFailsNoneOf2000UpdatesPerSecond(t *testing.T) {
 	t.Parallel()
-	if err := runUpdatesWithPacketLoss(t, 2000, 4*time.Second, 1); err != nil {
-		t.Error(err)
+	const maxClusterCount = 40
+	var violation error
+	for trial := time.Duration(0); trial < maxClusterCount && violation == nil; trial++ {
+		violation = startClusterWithPacketLoss(t, 2000, trial*10*time.Millisecond)(4 * time.Second)
 	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 func TestOnePercentPacketLossFailsNoTransaction(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, runUpdatesWithPacketLoss(t, 4000, 6*time.Second, 4)) // about one round in five has no failure
+	runUpdates := startClusterWithPacketLoss(t, 4000, 0)
+	var violation error
+	for round := 0; round < 4 && violation == nil; round++ { // about one round in five has no failure
+		violation = runUpdates(6 * time.Second)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
-// Each loss stalls its link for retransmissionTimeout. That is an upper bound, since TCP repairs a busy link sooner.
-func runUpdatesWithPacketLoss(t *testing.T, rate float64, roundDuration time.Duration, roundCount int) (violation error) {
+// startClusterWithPacketLoss takes idleTime to vary the schedule. Each loss stalls its link for retransmissionTimeout. That is
+// an upper bound, since TCP repairs a busy link sooner.
+func startClusterWithPacketLoss(t *testing.T, rate float64, idleTime time.Duration) (runUpdates func(time.Duration) error) {
 	c := startDepotClusterWith(t, hotRoundTrip, 5, 1)
 	drawUpdate := func() func(*txn.Tx) error {
 		keys := []string{fmt.Sprint(c.random.Uint64()), fmt.Sprint(c.random.Uint64())}
@@ -33,20 +43,17 @@ func runUpdatesWithPacketLoss(t *testing.T, rate float64, roundDuration time.Dur
 			return tx.Put(key, nil)
 		})
 	}
-	runUpdates := func(duration time.Duration) error {
+	runUpdates = func(duration time.Duration) error {
 		updates := c.startStream("updates", rate, duration, drawUpdate)
 		if c.advance(duration + hotTimeout); updates.lastError == nil {
 			return nil
 		}
 		return fmt.Errorf("%d updates committed and %d failed: %w", len(updates.latencies), len(updates.errorLatencies), updates.lastError)
 	}
-	c.advance(time.Second)
+	c.advance(time.Second + idleTime)
 	if err := runUpdates(time.Second); err != nil {
 		t.Fatalf("without packet loss: %v", err)
 	}
 	c.noise.retransmission = 0.01
-	for round := 0; round < roundCount && violation == nil; round++ {
-		violation = runUpdates(roundDuration)
-	}
-	return violation
+	return runUpdates
 }
