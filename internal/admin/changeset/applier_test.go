@@ -96,7 +96,7 @@ type source struct {
 	plateCount int
 }
 
-const truckCount = 40
+const truckCount = 60
 
 func startSource(t *testing.T) *source {
 	s := &source{Session: connect(t, session.Config{Addresses: startCluster(t, 5)}), random: rand.New(rand.NewPCG(1, 2))}
@@ -198,7 +198,7 @@ func TestTargetIsACutAfterEveryCrash(t *testing.T) {
 	requireNoError(t, err)
 	states, completedCount := map[string]map[string]string{cursor: {}}, 0
 	for _, commitCount := range []int{1000, 1, 2, 3, 5, 8, 11, 13, 15, 18, 22, 26, 1000} {
-		set := from.runWorkload(t, 60)
+		set := from.runWorkload(t, 120)
 		states[from.cursor] = readState(t, from.Session)
 		applyErr := applier.Apply(runtime.crashAfter(t, commitCount), set, from.cursor)
 		if applyErr != nil && commitCount == 1000 {
