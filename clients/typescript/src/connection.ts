@@ -3,6 +3,7 @@ import { runAfterReadyEvents } from "#microtasks";
 import { destroySocket, getThrottleDelayMs, openSocket, prepareTls } from "#socket";
 import { Cache } from "./cache.js";
 import { maxTimerMs } from "./deadline.js";
+import type { DownloadHistory } from "./downloads.js";
 import { connectionLostSignal, convertFailure, QGraphError } from "./errors.js";
 import { ChunkAssembler, encodeFrames, maxRequestBytes } from "./frames.js";
 import type { ClientOptions } from "./options.js";
@@ -47,8 +48,8 @@ export class Connection {
   readonly batchListeners = new Set<(batch: wire.ResponseBatch) => void>();
   /** Called repeatedly while calls are pending and a ping is unanswered. */
   onLate: ((delayMs: number) => void) | undefined;
-  /** Called for each chunk of a large response. */
-  onDownload: (() => void) | undefined;
+  /** Takes each chunk of a large response. */
+  downloads: DownloadHistory | undefined;
   isClosed = false;
   /** The highest commit time in any response to the client, which all its connections share (H3). */
   clientTime = { highest: 0n };
@@ -218,7 +219,7 @@ export class Connection {
   #receive(data: ArrayBuffer | string): void {
     if (this.isClosed) return;
     this.#ping = undefined; // its answer may wait behind a long download
-    if (this.#chunks.isReceivingLargeResponse) this.onDownload?.();
+    if (this.#chunks.startedAtMs !== undefined) this.downloads?.addPeriod(this.#chunks.startedAtMs);
     let batch: wire.ResponseBatch;
     try {
       const message = this.#chunks.add(data);

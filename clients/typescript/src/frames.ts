@@ -25,28 +25,24 @@ export function* encodeFrames(encodedRequests: Uint8Array[], batch: RequestBatch
   yield finishWriter(writer);
 }
 
-const largeResponseBytes = 256 << 10;
-
 /** Joins the chunks of a large response, which follow a text message with its length. */
 export class ChunkAssembler {
   #message: Uint8Array | undefined;
   #byteCount = 0;
-
-  get isReceivingLargeResponse(): boolean {
-    return (this.#message?.length ?? 0) >= largeResponseBytes;
-  }
+  /** When the length of the incomplete response has arrived. */
+  startedAtMs: number | undefined;
 
   /** Takes each WebSocket message, and returns the response that it completes. */
   add(data: ArrayBuffer | string): Uint8Array | undefined {
     if (typeof data === "string") {
-      [this.#message, this.#byteCount] = [new Uint8Array(Number(data)), 0];
+      [this.#message, this.#byteCount, this.startedAtMs] = [new Uint8Array(Number(data)), 0, performance.now()];
       return undefined;
     }
     const message = this.#message;
     if (!message) return new Uint8Array(data);
     message.set(new Uint8Array(data), this.#byteCount);
     if ((this.#byteCount += data.byteLength) < message.length) return undefined;
-    this.#message = undefined;
+    this.#message = this.startedAtMs = undefined;
     return message;
   }
 }

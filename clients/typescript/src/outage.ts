@@ -1,9 +1,11 @@
+import type { DownloadHistory } from "./downloads.js";
 import { QGraphError } from "./errors.js";
 
 /** A wait for a connection counts as an outage from this duration on. */
 const minOutageMs = 100;
 /** The part of the limit that the wait for a commit's outcome cannot use up. */
 const rerunAllowanceMs = 1000;
+const maxLeaderTimeoutMs = 3_600_000;
 
 /** Bounds the sum of a transaction's waits for a connection or a shard's leader. */
 export class Outage {
@@ -14,12 +16,13 @@ export class Outage {
 
   constructor(
     readonly limitMs: number,
-    readonly link: { readonly downloadedAtMs: number },
+    readonly downloads: DownloadHistory,
   ) {}
 
-  /** The time until the end of a download does not count, because the response may have waited behind that. */
+  /** Downloads do not count, because the response may have waited behind them. */
   #measureUncountedMs(startMs: number, nowMs = performance.now()): number {
-    return nowMs - Math.max(startMs, this.#countedUntilMs, this.link.downloadedAtMs);
+    const uncountedFromMs = Math.max(startMs, this.#countedUntilMs);
+    return nowMs - uncountedFromMs - this.downloads.measureSinceMs(uncountedFromMs);
   }
 
   /** Counts the time from startMs until now, unless it has been counted. */
@@ -30,12 +33,17 @@ export class Outage {
     this.isOngoing = true;
   }
 
+  /** Returns the rest of the limit, or 0 if none has been used. Between outages only the server applies it. */
+  getLeaderTimeoutMs(): number {
+    return this.#totalMs > 0 ? Math.ceil(Math.min(Math.max(this.limitMs - this.#totalMs, 1), maxLeaderTimeoutMs)) : 0;
+  }
+
   /** Forgets the time that has been counted. */
   reset(): void {
     [this.#totalMs, this.isOngoing] = [0, false];
   }
 
-  /** Is record for the wait for a commit's outcome, which has no limit. The outcome ends the outage. */
+  /** Is record for a wait that an answer has ended, such as that for a commit's outcome. The answer ends the outage. */
   recordPendingTime(startMs: number): void {
     const limitMs = Math.max(this.#totalMs, this.limitMs - rerunAllowanceMs);
     this.record(startMs);

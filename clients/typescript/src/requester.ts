@@ -19,8 +19,10 @@ const throttledBackoff = { firstMs: 8, limitMs: 250 };
 
 const immediateRerunCount = 6;
 const maxOverloadRetries = 2;
-/** Of one transaction. A server refuses a client's requests beyond 4,096 (R4). */
+/** Of one transaction. */
 const maxConcurrentCalls = 1024;
+/** Of all transactions, besides one of each. A server refuses a client's requests beyond 4,096 (R4). */
+const maxExtraCalls = 3072;
 /** A transaction that needs shards in several parts of a split cluster alternates between them this often. */
 const maxDetourCount = 3;
 const maxRedirectedAttempts = 16;
@@ -115,8 +117,7 @@ export class Requester {
   readonly #forgottenShards = new Set<number>();
   #lockedCount = 0;
   #overloadCount = 0;
-  /** Includes the #queuedCalls. */
-  #pendingCallCount = 0;
+  #runningCallCount = 0;
   readonly #queuedCalls: (() => void)[] = [];
   #hasChangedSessionServer = false;
   #detour: Connection | undefined;
@@ -133,7 +134,7 @@ export class Requester {
     clusterId?: bigint,
   ) {
     this.#clusterId = clusterId;
-    this.outage = new Outage(router.outageLimitMs, router);
+    this.outage = new Outage(router.outageLimitMs, router.downloads);
   }
 
   /** Returns an open connection, within the outage limit. It fails if the client has moved to another cluster. */
@@ -166,6 +167,7 @@ export class Requester {
     this.#lastSentAtMs = sentAtMs;
     this.locations?.applyRedirects(response.failure?.redirects ?? response.redirects);
     if (response.failure?.code === Code.UNAVAILABLE || response.failure?.lacksLeader) this.outage.record(sentAtMs);
+    else if (response.leaderWaitMs > 0) this.outage.recordPendingTime(Math.max(performance.now() - response.leaderWaitMs, sentAtMs));
     else this.outage.isOngoing = false;
   }
 
@@ -214,13 +216,23 @@ export class Requester {
    * a server hold the request. That time is no outage, and each repetition waits only for the rest of it.
    */
   async call(operation: Operation, poll = { waitMs: 0 }): Promise<Response> {
-    if (++this.#pendingCallCount > maxConcurrentCalls) await new Promise<void>((resolve) => this.#queuedCalls.push(resolve));
+    if (this.#queuedCalls.length > 0 || !this.#tryStartCall()) await new Promise<void>((resolve) => this.#queuedCalls.push(resolve));
     try {
       return await this.#repeatCall(operation, poll);
     } finally {
-      this.#pendingCallCount--;
-      this.#queuedCalls.shift()?.();
+      if (--this.#runningCallCount > 0) this.router.extraCallCount--;
+      while (this.#queuedCalls.length > 0 && this.#tryStartCall()) this.#queuedCalls.shift()!();
     }
+  }
+
+  /** A transaction may always have one call, so it never waits for another transaction. */
+  #tryStartCall(): boolean {
+    if (this.#runningCallCount > 0) {
+      if (this.#runningCallCount >= maxConcurrentCalls || this.router.extraCallCount >= maxExtraCalls) return false;
+      this.router.extraCallCount++;
+    }
+    this.#runningCallCount++;
+    return true;
   }
 
   async #repeatCall(operation: Operation, poll: { waitMs: number }): Promise<Response> {
@@ -235,7 +247,7 @@ export class Requester {
       this.recordCallGap(sentAtMs);
       let response: Response;
       try {
-        const sending = this.send(connection, create(RequestSchema, { operation }), sessionServer);
+        const sending = this.send(connection, create(RequestSchema, { operation, leaderTimeoutMs: this.outage.getLeaderTimeoutMs() }), sessionServer);
         response = await (poll.waitMs > 0 ? sending : this.outage.limitWait(sending));
       } catch (error) {
         if (error !== connectionLostSignal) throw error;

@@ -3,6 +3,7 @@ import { Connection, type Endpoint } from "./connection.js";
 import { type Deadline, maxTimerMs } from "./deadline.js";
 import { listEndpoints, openFirst, rotateRandomly, selectCluster } from "./dialer.js";
 import { DirectRoutes } from "./direct.js";
+import { DownloadHistory } from "./downloads.js";
 import { hasCode, QGraphError } from "./errors.js";
 import type { ClientOptions } from "./options.js";
 import { replaces } from "./promotion.js";
@@ -36,8 +37,9 @@ export class Router {
   readonly referents = new ReferentPredictor();
   /** Unset until a commit has met an index. */
   indexedPrefixes: IndexedPrefixes | undefined;
-  /** When a large response was last arriving. */
-  downloadedAtMs = 0;
+  /** The calls in progress of all transactions, besides one of each. */
+  extraCallCount = 0;
+  readonly downloads = new DownloadHistory();
   readonly #options: ClientOptions;
   readonly #seedUrls: string[];
   readonly #connections = new Set<Connection>(); // the session server and retired ones
@@ -142,7 +144,7 @@ export class Router {
     const connection = await Connection.open({ url }, await this.#getToken(), { ...this.#options, cacheBytes: 0 });
     this.#connections.add(connection);
     connection.clientTime = this.#clientTime;
-    connection.onDownload = () => (this.downloadedAtMs = performance.now());
+    connection.downloads = this.downloads;
     connection.closeListeners.add(() => this.#connections.delete(connection));
     connection.onLate = (delayMs) => {
       if (delayMs > connection.handshakeMs + directPingTimeoutMs) connection.close();
@@ -311,7 +313,7 @@ export class Router {
     this.#scheduleZoneMove(connection, isFirst ? 0 : zoneMoveIntervalMs); // after a failure, the preferred zone may be the cause
     this.#connections.add(connection);
     connection.clientTime = this.#clientTime;
-    connection.onDownload = () => (this.downloadedAtMs = performance.now());
+    connection.downloads = this.downloads;
     connection.onLate = (delayMs) => {
       const minDelayMs = connection.handshakeMs + (connection.servesOnlyWatches ? watcherProbeDelayMs : 0);
       if (connection === this.#sessionServer && delayMs > minDelayMs) void this.#consultProbeServer(connection);

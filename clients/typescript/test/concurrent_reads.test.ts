@@ -22,3 +22,11 @@ test("a transaction may have more concurrent reads than a server accepts from on
   const readCounters = (tx: ReadTransaction) => Promise.all(keys.map((key) => tx.getCounter(key, "kg")));
   for (const method of ["view", "update"] as const) assert.deepEqual(await client[method](readCounters), keys.map((_, index) => BigInt(index)));
 });
+
+test("many transactions of one client may each have thousands of concurrent reads", async () => {
+  const [transactionCount, readCount] = [12, 1500];
+  const readAbsentCounters = (index: number) =>
+    client.view((tx) => Promise.all(Array.from({ length: readCount }, (_, number) => tx.getCounter(`absent/${index}/${number}`, "kg"))));
+  const results = await Promise.all(Array.from({ length: transactionCount }, (_, index) => readAbsentCounters(index)));
+  assert.deepEqual(results.flat(), Array(transactionCount * readCount).fill(0n));
+});

@@ -867,6 +867,7 @@ type Request struct {
 	IsBackground    bool   `protobuf:"varint,11,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`              // the request may wait for spare capacity
 	TimeoutMs       uint32 `protobuf:"varint,12,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`                       // of a large or background request: the time left until the deadline; 0: none
 	MaxQueueDelayMs uint32 `protobuf:"varint,17,opt,name=max_queue_delay_ms,json=maxQueueDelayMs,proto3" json:"max_queue_delay_ms,omitempty"` // of a foreground request: how long it may wait for the server; 0: the server's default
+	LeaderTimeoutMs uint32 `protobuf:"varint,181,opt,name=leader_timeout_ms,json=leaderTimeoutMs,proto3" json:"leader_timeout_ms,omitempty"`  // of a foreground read or validation: how long it may wait for leaders; 0: the server's default
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Request_Read
@@ -966,6 +967,13 @@ func (x *Request) GetTimeoutMs() uint32 {
 func (x *Request) GetMaxQueueDelayMs() uint32 {
 	if x != nil {
 		return x.MaxQueueDelayMs
+	}
+	return 0
+}
+
+func (x *Request) GetLeaderTimeoutMs() uint32 {
+	if x != nil {
+		return x.LeaderTimeoutMs
 	}
 	return 0
 }
@@ -1254,6 +1262,7 @@ type Response struct {
 	IndexedPrefixes      *IndexedPrefixes  `protobuf:"bytes,50,opt,name=indexed_prefixes,json=indexedPrefixes,proto3" json:"indexed_prefixes,omitempty"`     // for a commit with another catalog_version
 	TransactionLimit     uint32            `protobuf:"varint,11,opt,name=transaction_limit,json=transactionLimit,proto3" json:"transaction_limit,omitempty"` // how many transactions the client may run at once; 0: not stated
 	IsSaturated          bool              `protobuf:"varint,12,opt,name=is_saturated,json=isSaturated,proto3" json:"is_saturated,omitempty"`                // the limit is low because the servers are saturated
+	LeaderWaitMs         uint32            `protobuf:"varint,181,opt,name=leader_wait_ms,json=leaderWaitMs,proto3" json:"leader_wait_ms,omitempty"`          // for read and validate: how long it has waited for shards to get a leader
 	Range                *RangeRead        `protobuf:"bytes,7,opt,name=range,proto3" json:"range,omitempty"`                                                 // for scan: the range that items cover
 	Query                *QueryResult      `protobuf:"bytes,21,opt,name=query,proto3" json:"query,omitempty"`                                                // items has its objects, in any order, up to the response size limit
 	Truncated            bool              `protobuf:"varint,8,opt,name=truncated,proto3" json:"truncated,omitempty"`                                        // for scan and traverse: a limit ended the result early
@@ -1388,6 +1397,13 @@ func (x *Response) GetIsSaturated() bool {
 		return x.IsSaturated
 	}
 	return false
+}
+
+func (x *Response) GetLeaderWaitMs() uint32 {
+	if x != nil {
+		return x.LeaderWaitMs
+	}
+	return 0
 }
 
 func (x *Response) GetRange() *RangeRead {
@@ -2185,7 +2201,7 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\vZoneServers\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\rR\x03ids\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12%\n" +
-	"\x0ehttp_addresses\x18\x03 \x03(\tR\rhttpAddresses\"\x87\t\n" +
+	"\x0ehttp_addresses\x18\x03 \x03(\tR\rhttpAddresses\"\xb4\t\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vclient_time\x18\x0e \x01(\x04R\n" +
@@ -2196,7 +2212,8 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\ris_background\x18\v \x01(\bR\fisBackground\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\f \x01(\rR\ttimeoutMs\x12+\n" +
-	"\x12max_queue_delay_ms\x18\x11 \x01(\rR\x0fmaxQueueDelayMs\x121\n" +
+	"\x12max_queue_delay_ms\x18\x11 \x01(\rR\x0fmaxQueueDelayMs\x12+\n" +
+	"\x11leader_timeout_ms\x18\xb5\x01 \x01(\rR\x0fleaderTimeoutMs\x121\n" +
 	"\x04read\x18\x02 \x01(\v2\x1b.qgraph.wire.v1.ReadRequestH\x00R\x04read\x120\n" +
 	"\x06commit\x18\x03 \x01(\v2\x16.qgraph.wire.v1.CommitH\x00R\x06commit\x12=\n" +
 	"\bvalidate\x18\x04 \x01(\v2\x1f.qgraph.wire.v1.ValidateRequestH\x00R\bvalidate\x12:\n" +
@@ -2215,7 +2232,8 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\x04feed\x18\xaa\x01 \x01(\v2\x1b.qgraph.wire.v1.FeedRequestH\x00R\x04feed\x121\n" +
 	"\x04call\x18\r \x01(\v2\x1b.qgraph.wire.v1.CallRequestH\x00R\x04call\x121\n" +
 	"\x04lock\x18n \x01(\v2\x1b.qgraph.wire.v1.LockRequestH\x00R\x04lockB\v\n" +
-	"\toperation\"\xfb\t\n" +
+	"\toperation\"\xa2\n" +
+	"\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\afailure\x18\x02 \x01(\v2\x17.qgraph.wire.v1.FailureR\afailure\x12*\n" +
@@ -2228,7 +2246,8 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\aindexes\x183 \x01(\v2\x1d.qgraph.wire.v1.IndexResponseR\aindexes\x12J\n" +
 	"\x10indexed_prefixes\x182 \x01(\v2\x1f.qgraph.wire.v1.IndexedPrefixesR\x0findexedPrefixes\x12+\n" +
 	"\x11transaction_limit\x18\v \x01(\rR\x10transactionLimit\x12!\n" +
-	"\fis_saturated\x18\f \x01(\bR\visSaturated\x12/\n" +
+	"\fis_saturated\x18\f \x01(\bR\visSaturated\x12%\n" +
+	"\x0eleader_wait_ms\x18\xb5\x01 \x01(\rR\fleaderWaitMs\x12/\n" +
 	"\x05range\x18\a \x01(\v2\x19.qgraph.wire.v1.RangeReadR\x05range\x121\n" +
 	"\x05query\x18\x15 \x01(\v2\x1b.qgraph.wire.v1.QueryResultR\x05query\x12\x1c\n" +
 	"\ttruncated\x18\b \x01(\bR\ttruncated\x123\n" +

@@ -330,6 +330,7 @@ func (m *Request) CloneVT() *Request {
 	r.IsBackground = m.IsBackground
 	r.TimeoutMs = m.TimeoutMs
 	r.MaxQueueDelayMs = m.MaxQueueDelayMs
+	r.LeaderTimeoutMs = m.LeaderTimeoutMs
 	if m.Operation != nil {
 		r.Operation = m.Operation.(interface{ CloneVT() isRequest_Operation }).CloneVT()
 	}
@@ -509,6 +510,7 @@ func (m *Response) CloneVT() *Response {
 	r.IndexedPrefixes = m.IndexedPrefixes.CloneVT()
 	r.TransactionLimit = m.TransactionLimit
 	r.IsSaturated = m.IsSaturated
+	r.LeaderWaitMs = m.LeaderWaitMs
 	r.Range = m.Range.CloneVT()
 	r.Query = m.Query.CloneVT()
 	r.Truncated = m.Truncated
@@ -1652,6 +1654,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.LeaderTimeoutMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderTimeoutMs))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.MaxQueueDelayMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxQueueDelayMs))
 		i--
@@ -2058,6 +2067,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LeaderWaitMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderWaitMs))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.CredentialLifetimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CredentialLifetimeMs))
@@ -3489,6 +3505,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.MaxQueueDelayMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxQueueDelayMs))
 	}
+	if m.LeaderTimeoutMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaderTimeoutMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3810,6 +3829,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.CredentialLifetimeMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CredentialLifetimeMs))
+	}
+	if m.LeaderWaitMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaderWaitMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7198,6 +7220,25 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Operation = &Request_RenewToken{RenewToken: stringValue}
 			iNdEx = postIndex
+		case 181:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderTimeoutMs", wireType)
+			}
+			m.LeaderTimeoutMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaderTimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8144,6 +8185,25 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CredentialLifetimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 181:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderWaitMs", wireType)
+			}
+			m.LeaderWaitMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaderWaitMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

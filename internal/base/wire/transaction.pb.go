@@ -2033,7 +2033,7 @@ type Failure struct {
 	// If the servers are split, the client may reach them.
 	UnreachableReplicas []*Endpoint `protobuf:"bytes,6,rep,name=unreachable_replicas,json=unreachableReplicas,proto3" json:"unreachable_replicas,omitempty"`
 	UnavailableShard    *uint32     `protobuf:"varint,171,opt,name=unavailable_shard,json=unavailableShard,proto3,oneof" json:"unavailable_shard,omitempty"`        // with CODE_UNAVAILABLE: a shard that has no leader, or is damaged
-	LacksLeader         bool        `protobuf:"varint,180,opt,name=lacks_leader,json=lacksLeader,proto3" json:"lacks_leader,omitempty"`                             // with CODE_RETRY: a shard has no leader, and the request was not allowed to wait for one
+	LacksLeader         bool        `protobuf:"varint,180,opt,name=lacks_leader,json=lacksLeader,proto3" json:"lacks_leader,omitempty"`                             // with CODE_RETRY: a shard has no leader that answers, and the request may wait no longer
 	IsTotalOutage       bool        `protobuf:"varint,17,opt,name=is_total_outage,json=isTotalOutage,proto3" json:"is_total_outage,omitempty"`                      // with CODE_UNAVAILABLE: this server reaches no leader of any shard
 	RefusedCallNonces   []uint64    `protobuf:"fixed64,140,rep,packed,name=refused_call_nonces,json=refusedCallNonces,proto3" json:"refused_call_nonces,omitempty"` // with CODE_RETRY: these calls of a Prepare can never get a vote
 	IsSaturated         bool        `protobuf:"varint,15,opt,name=is_saturated,json=isSaturated,proto3" json:"is_saturated,omitempty"`                              // with CODE_OVERLOADED: the overload has lasted, so clients should start less work

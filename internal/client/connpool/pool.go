@@ -35,7 +35,7 @@ type Pool struct {
 	random        *rand.Rand                 // has no state of its own
 	sessionServer atomic.Pointer[Connection] // written under mutex; nil while disconnected
 	timeOffset    atomic.Int64               // cluster time minus monotonic time, in microseconds
-	downloadedAt  atomic.Int64               // see GetLastDownloadTime
+	downloads     downloadHistory
 
 	router
 	// directCommits has, by nonce, the commits that the session server has not reported. A server accepts an
@@ -174,9 +174,6 @@ func (p *Pool) PostRelease(release *wire.Release) {
 		c.postRelease(release)
 	}
 }
-
-// GetLastDownloadTime implements txn.DownloadClock.
-func (p *Pool) GetLastDownloadTime() time.Duration { return time.Duration(p.downloadedAt.Load()) }
 
 // GetClusterTime implements txn.Runtime.
 func (p *Pool) GetClusterTime() uint64 {

@@ -54,19 +54,6 @@ type receiveState struct {
 	batchStartedAt time.Duration // when a part of the next batch first arrived, or 0
 }
 
-// largeBatchBytes is the size from which a batch counts as a download, however fast it arrives.
-const largeBatchBytes = 1 << 20
-
-// recordPartialBatch counts a batch as a download once it has been arriving for a tick.
-func (c *Connection) recordPartialBatch() {
-	now := c.pool.environment.GetMonotonicTime()
-	if c.batchStartedAt == 0 {
-		c.batchStartedAt = now
-	} else if now-c.batchStartedAt >= tickInterval {
-		c.pool.downloadedAt.Store(int64(now))
-	}
-}
-
 // HandleBatch takes an encoded wire.ResponseBatch, and does not retain payload. After an error, the caller must close
 // the stream.
 func (c *Connection) HandleBatch(payload []byte) (err error) {
@@ -78,9 +65,7 @@ func (c *Connection) HandleBatch(payload []byte) (err error) {
 		return err
 	}
 	defer clear(c.responses)
-	if c.batchStartedAt = 0; len(payload) >= largeBatchBytes {
-		p.downloadedAt.Store(int64(p.environment.GetMonotonicTime()))
-	}
+	c.recordWholeBatch()
 	if batch.Time != 0 && p.sessionServer.Load() == c {
 		p.setClusterTime(batch.Time)
 	}

@@ -2,7 +2,9 @@ package session
 
 import (
 	"context"
+	"errors"
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -70,4 +72,54 @@ func TestResponseThatArrivesSlowlyIsNoSilence(t *testing.T) { readOverSlowLink(t
 func TestSlowResponseAroundAFailoverIsNoOutage(t *testing.T) {
 	readOverSlowLink(t, time.Millisecond, 2)
 	readOverSlowLink(t, 8*time.Second, 2)
+}
+
+// pausingConn stops for 40 ms after each 1,000 bytes, as a starved server does within a batch.
+type pausingConn struct{ net.Conn }
+
+func (c pausingConn) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer[:min(len(buffer), 1000)])
+	if count == 1000 {
+		time.Sleep(40 * time.Millisecond)
+	}
+	return count, err
+}
+
+// refuseReadsLate answers pings at once, and each read after 1 s with a refusal of 3 kB.
+func refuseReadsLate(conn *transport.Conn) {
+	defer conn.Close()
+	refusal := &wire.Failure{Code: wire.Code_CODE_RETRY, LacksLeader: true, Message: strings.Repeat("x", 3000)}
+	for batch := new(wire.RequestBatch); conn.Receive(batch) == nil; batch = new(wire.RequestBatch) {
+		for _, request := range batch.Requests {
+			if request.GetRead() != nil {
+				time.AfterFunc(time.Second, func() {
+					_ = conn.Send(&wire.ResponseBatch{Responses: []*wire.Response{{Id: request.Id, Failure: refusal}}})
+				})
+			}
+		}
+		_ = conn.Send(new(wire.ResponseBatch)) // an error ends the next Receive
+	}
+}
+
+func TestShortDownloadDoesNotExcuseTheWaitBeforeIt(t *testing.T) {
+	defer emptyCallPool()
+	bubble.Run(t, func(t *testing.T) {
+		dial := func(context.Context) (*transport.Conn, *wire.Welcome, error) {
+			clientEnd, serverEnd := net.Pipe()
+			go refuseReadsLate(transport.NewConn(serverEnd, transport.Options{}))
+			return transport.NewConn(pausingConn{clientEnd}, transport.Options{}), &wire.Welcome{ClusterId: 1, ShardCount: 1, Server: 1}, nil
+		}
+		s, err := Connect(t.Context(), Config{Addresses: []string{"a:1"}, Dial: dial})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer time.Sleep(2 * time.Second) // until the last refusal has been sent
+		defer s.Close()
+		const timeout = 6 * time.Second
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		if err = s.Engine.Run(ctx, txn.Options{}, func(tx *txn.Tx) error { _, err := tx.Get("key"); return err }); !errors.Is(err, txn.ErrUnavailable) {
+			t.Errorf("got %v, expected %v within %v", err, txn.ErrUnavailable, timeout)
+		}
+	})
 }

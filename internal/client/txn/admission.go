@@ -20,7 +20,9 @@ const (
 	// firstLimit applies until the first grant. Many clients may start at once, each with a backlog.
 	firstLimit = 16
 	// The limit rises if no server has granted one for silenceTimeout.
-	silenceTimeout        = 2 * timeouts.Poll
+	silenceTimeout = 2 * timeouts.Poll
+	// For recoveryDuration after a saturation, it rises only to workcost.InitialLimit like that.
+	recoveryDuration      = 2 * timeouts.Backstop
 	maxQueuedTransactions = 1 << 16
 	// Past a burst of refusalBurstCount, refusals return refusalInterval apart. Workers that retry at once would otherwise
 	// spend every core on them.
@@ -210,14 +212,18 @@ func (a *admission) waitInQueueLocked(ctx context.Context, runtime Runtime, now,
 }
 
 // raiseLimitIfSilentLocked lets more transactions start if no response has come, because the running ones wait for a
-// failover or for each other. Saturated servers may just be slow.
+// failover or for each other. Saturated servers may just be slow, and the backlog of an overload would keep them silent.
 func (a *admission) raiseLimitIfSilentLocked(now time.Duration) {
 	oldest := a.queue.Front()
 	if oldest == nil || now < a.saturatedUntil {
 		return
 	}
 	if now-max(time.Duration(a.limitSetAt.Load()), oldest.Value.(*admissionWaiter).arrivedAt) >= silenceTimeout {
-		a.setLimitLocked(now, min(a.limit.Load()*3/2, maxQueuedTransactions))
+		limit, maxLimit := a.limit.Load(), int64(maxQueuedTransactions)
+		if a.saturatedUntil != 0 && now < a.saturatedUntil+recoveryDuration {
+			maxLimit = max(limit, workcost.InitialLimit)
+		}
+		a.setLimitLocked(now, min(limit*3/2, maxLimit))
 	}
 }
 

@@ -114,11 +114,22 @@ func TestOverloadHasQuickRefusalsAndThenShortWaitsByDefault(t *testing.T) {
 	})
 }
 
-// The workers wait for a third of their timeout, which is more than a lasting overload allows.
 func TestWorkerPoolRecoversFromALastingOverloadByDefault(t *testing.T) {
+	if err := checkWorkerPoolRecovery(t, shortQueueDuration); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestWorkerPoolIsNotRefusedSoonAfterAnOverload(t *testing.T) {
+	knownbug.ExpectFailure(t, checkWorkerPoolRecovery(t, 3*timeouts.Settling))
+}
+
+// checkWorkerPoolRecovery returns an error if a worker is refused from recoveryTime after an overload on. The workers wait
+// for a third of their timeout, which is more than a lasting overload allows.
+func checkWorkerPoolRecovery(t *testing.T, recoveryTime time.Duration) (violation error) {
 	runModel(t, func(t *testing.T, c *modelCluster) {
 		const timeout, overloadDuration = 3 * time.Second, 3 * time.Second
-		end := time.Now().Add(overloadDuration + shortQueueDuration + 2*time.Second)
+		end := time.Now().Add(overloadDuration + recoveryTime + 2*time.Second)
 		for range modelCapacity {
 			c.transactions.Go(func() {
 				for time.Now().Before(end) {
@@ -132,11 +143,13 @@ func TestWorkerPoolRecoversFromALastingOverloadByDefault(t *testing.T) {
 			})
 		}
 		c.offer(t, 2, overloadDuration, timeout)
-		time.Sleep(shortQueueDuration)
+		time.Sleep(recoveryTime)
 		c.refusedCount.Store(0)
-		c.transactions.Wait()
-		c.expectNoRefusal(t)
+		if c.transactions.Wait(); c.refusedCount.Load() > 0 {
+			violation = fmt.Errorf("%d transactions were refused over %v after the overload, expected none", c.refusedCount.Load(), recoveryTime)
+		}
 	})
+	return violation
 }
 
 // By default, these transactions are refused only once they would wait for 30 minutes (docs/guarantees.md, "Overload").

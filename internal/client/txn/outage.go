@@ -16,6 +16,8 @@ const (
 	outageLimit = 2 * timeouts.Outage
 	// A shorter wait for a connection has found an open connection.
 	minReconnectionTime = time.Millisecond
+	// MaxDownloadGap is the longest time between two batches of one download.
+	MaxDownloadGap = timeouts.Stall
 )
 
 var errOutageLimit = fmt.Errorf("%w: the transaction has waited %v for servers or leaders", ErrUnavailable, outageLimit)
@@ -27,24 +29,43 @@ type outageState struct {
 	countedUntil time.Duration
 }
 
-// recordOutage counts the time from start until now, unless it has been counted. The time until the end of a download
-// does not count, because the response may have waited behind that.
+// recordOutage counts the time from start until now, unless it has been counted. Downloads do not count,
+// because the response may have waited behind them.
 func (r *requester) recordOutage(start time.Duration) {
 	outage, now := &r.retries.outage, r.engine.runtime.GetMonotonicTime()
-	if downloads, isKnown := r.engine.clientTimes.Runtime.(DownloadClock); isKnown {
-		start = max(start, min(downloads.GetLastDownloadTime(), now))
-	}
-	outage.total += now - max(start, outage.countedUntil)
+	start = max(start, outage.countedUntil)
+	outage.total += max(now-start-r.engine.measureDownloadTime(start), 0)
 	outage.isOngoing, outage.countedUntil = true, now
 }
 
-// recordPendingTime is recordOutage for the wait for a commit's outcome, which has no limit. The outcome
-// ends the outage: the reruns of many such commits may make the next request slow. They keep timeouts.Settling of
-// outageLimit.
+func (e *Engine) measureDownloadTime(start time.Duration) time.Duration {
+	if downloads, isKnown := e.clientTimes.Runtime.(DownloadClock); isKnown {
+		return downloads.MeasureDownloadTime(start)
+	}
+	return 0
+}
+
+// isDownloading reports whether a response that is sent now would wait behind others.
+func (e *Engine) isDownloading() bool {
+	return e.measureDownloadTime(e.runtime.GetMonotonicTime()-MaxDownloadGap) > 0
+}
+
+// recordPendingTime is recordOutage for a wait that an answer has ended, such as that for a commit's outcome, which has no
+// limit. The answer ends the outage: the many transactions that go on may make the next request slow. They keep
+// timeouts.Settling of outageLimit.
 func (r *requester) recordPendingTime(start time.Duration) {
 	limit := max(r.retries.outage.total, outageLimit-timeouts.Settling)
 	r.recordOutage(start)
 	r.retries.outage.total, r.retries.outage.isOngoing = min(r.retries.outage.total, limit), false
+}
+
+// getLeaderTimeoutMs returns the rest of outageLimit, or 0 if none has been used. Between outages only the server applies
+// it, because the client cannot tell a wait for a leader from one in a queue.
+func (o *outageState) getLeaderTimeoutMs() uint32 {
+	if o.total == 0 {
+		return 0
+	}
+	return uint32(max(outageLimit-o.total, time.Millisecond).Milliseconds())
 }
 
 // limitWait calls wait, which must be safe to abandon. During an outage, r.ctx ends at outageLimit.
@@ -100,6 +121,8 @@ func (r *requester) recordResult(response *wire.Response, err error, sentAt time
 	switch {
 	case isOutage(response, err):
 		r.recordOutage(sentAt)
+	case response.GetLeaderWaitMs() != 0:
+		r.recordPendingTime(max(r.engine.runtime.GetMonotonicTime()-time.Duration(response.LeaderWaitMs)*time.Millisecond, sentAt))
 	case err == nil:
 		r.retries.outage.isOngoing = false
 	}

@@ -76,3 +76,28 @@ func TestLargeReadsThatKeepFailingEndTheTransaction(t *testing.T) {
 		t.Errorf("got %v after %v, expected %v after %v", err, runtime.now, ErrUnavailable, outageLimit)
 	}
 }
+
+// The first read waits 2 s for a leader and succeeds. Then the connections keep breaking.
+func TestWaitForALeaderCountsAlthoughItsRequestSucceeds(t *testing.T) {
+	const leaderWait = 2 * time.Second
+	engine, runtime := newScriptedEngine(t)
+	runtime.intercept = func(*wire.Request) (*wire.Response, error) {
+		if len(runtime.requests) > 1 {
+			return nil, ErrConnectionLost
+		}
+		runtime.now += leaderWait
+		return &wire.Response{Items: []*wire.Item{runtime.setObject("a", "", 1)}, LeaderWaitMs: uint32(leaderWait.Milliseconds())}, nil
+	}
+	err := engine.Run(t.Context(), Options{ReadOnly: true}, func(tx *Tx) error {
+		_, firstErr := tx.Get("a")
+		_, secondErr := tx.Get("b")
+		return errors.Join(firstErr, secondErr)
+	})
+	if !errors.Is(err, ErrUnavailable) || runtime.now > outageLimit+throttledBackoff.limit {
+		t.Errorf("got %v after %v, expected %v after %v", err, runtime.now, ErrUnavailable, outageLimit)
+	}
+	first, second := runtime.requests[0].LeaderTimeoutMs, runtime.requests[1].LeaderTimeoutMs
+	if expected := (outageLimit - leaderWait).Milliseconds(); first != 0 || int64(second) != expected {
+		t.Errorf("the requests have LeaderTimeoutMs %d and %d, expected 0 and %d", first, second, expected)
+	}
+}

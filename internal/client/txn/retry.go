@@ -95,6 +95,7 @@ func (t *Tx) call(request *wire.Request) (*wire.Response, error) {
 		if t.member != nil {
 			t.engine.renewBatch(t.member.batch)
 		}
+		request.LeaderTimeoutMs = t.retries.outage.getLeaderTimeoutMs()
 		var response *wire.Response
 		sentAt := runtime.GetMonotonicTime()
 		t.recordCallGap(sentAt)
@@ -108,7 +109,7 @@ func (t *Tx) call(request *wire.Request) (*wire.Response, error) {
 		case errors.Is(err, ErrConnectionLost):
 			err = t.backOffAfterFailover()
 		case errors.Is(err, errOutageLimit) && t.retries.outage.total < outageLimit: // the time was spent on downloads
-			err, t.retries.outage.isOngoing = nil, false
+			err, t.retries.outage.isOngoing = nil, !t.engine.isDownloading()
 			t.retries.failoverCount++ // the abandoned copy may still arrive
 		case err != nil:
 		case response.Failure == nil:

@@ -52,8 +52,8 @@ type CallOptions struct {
 
 // DownloadClock is an optional part of a Runtime.
 type DownloadClock interface {
-	// GetLastDownloadTime returns the monotonic time at which a large or slow response was last arriving, or 0.
-	GetLastDownloadTime() time.Duration
+	// MeasureDownloadTime returns how long large or slow responses have been arriving since the monotonic time start.
+	MeasureDownloadTime(start time.Duration) time.Duration
 }
 
 // Runtime is an Engine's only access to the outside. No method uses a message argument after it has

@@ -173,8 +173,14 @@ func (a *admission) reportToScheduler(op *operation, response *wire.Response) {
 		shared.RecordBulkWrite(now-op.startedAt, response.Failure)
 	case op.isCommit:
 		shared.RecordCommit(now-op.startedAt, response.Failure)
-	case (op.isValidation || op.isSearch) && response.Failure == nil:
+	case response.Failure != nil:
+	case op.isValidation:
 		shared.RecordValidation(now - op.startedAt)
+		shared.RecordViewRequest(now - op.startedAt)
+	case op.isSearch:
+		shared.RecordValidation(now - op.startedAt)
+	case op.isRead && !op.isUpdate && !op.isWatchLoad:
+		shared.RecordViewRequest(now - op.startedAt)
 	}
 }
 

@@ -47,7 +47,10 @@ type callGroup struct {
 	done         func(*wire.Response)
 	// itemOwner, unless nil, provides the memory of the items. Otherwise they are on the heap.
 	itemOwner *operation
-	lastCall  *call // that has been started
+	lastCall  *call         // that has been started
+	expiresAt time.Duration // 0: only each call has a timeout
+	// leaderWait is the time, until leaderWaitEnd, in which a call had no leader, or one that was then replaced.
+	leaderWait, leaderWaitEnd time.Duration
 }
 
 type call struct {
@@ -128,6 +131,10 @@ func (ct *callTable) removeCall(c *call) {
 }
 
 func (ct *callTable) sendCall(c *call) {
+	if group, now := c.group, ct.process.Now; now > c.startedAt {
+		group.leaderWait += now - max(c.startedAt, group.leaderWaitEnd)
+		group.leaderWaitEnd = now
+	}
 	shard := c.request.Shard
 	c.server, c.epoch, c.checkedAt = ct.routes.FindLeader(shard), ct.routes.GetEpoch(shard), ct.process.Now
 	if c.server != 0 {
@@ -294,8 +301,10 @@ func (ct *callTable) advanceCalls() {
 		switch c := ct.byID.Get(id, id); {
 		case c == nil:
 			continue
-		case c.group.session.isClosed || now-c.startedAt > timeouts.Backstop:
-			ct.finishCall(c, &wire.ShardResponse{Failure: wire.NewFailure(wire.Code_CODE_RETRY, "shard %d did not answer within %v", c.request.Shard, timeouts.Backstop)})
+		case c.group.session.isClosed || now-c.startedAt > timeouts.Backstop || c.group.expiresAt != 0 && now > c.group.expiresAt:
+			failure := wire.NewFailure(wire.Code_CODE_RETRY, "shard %d did not answer within %v", c.request.Shard, (now - c.startedAt).Truncate(time.Millisecond))
+			failure.LacksLeader = true
+			ct.finishCall(c, &wire.ShardResponse{Failure: failure})
 		case c.server == 0 || c.epoch != ct.routes.GetEpoch(c.request.Shard):
 			ct.sendCall(c)
 		case now-c.checkedAt > timeouts.Poll:

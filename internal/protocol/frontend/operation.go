@@ -34,9 +34,11 @@ type requestState struct {
 	requestID              uint64
 	bytes                  int
 	startedAt              time.Duration
+	expiresAt              time.Duration // of group; 0: never
 	cost                   time.Duration // as estimated before it runs
 	priority               priority
 	isCommit, isValidation bool
+	isRead                 bool
 	isUpdate               bool // a commit, or a read before one
 	isSearch               bool // a scan, a traversal or a query, whose cost is known only afterwards
 	isWatchLoad            bool

@@ -24,7 +24,7 @@ type readService struct {
 
 func (rs *readService) read(op *operation, request *wire.ReadRequest) {
 	request.ReferentLabels = wire.LimitLabels(request.ReferentLabels)
-	op.group = callGroup{session: op.session, subscribes: !request.SkipsCache, done: op.finish}
+	op.group = callGroup{session: op.session, subscribes: !request.SkipsCache, done: op.finish, expiresAt: op.expiresAt}
 	if op.session.internal == nil { // a client only borrows the response
 		op.group.itemOwner = op
 	}

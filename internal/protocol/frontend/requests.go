@@ -2,8 +2,10 @@ package frontend
 
 import (
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/base/workcost"
+	"time"
 )
 
 // HandleRequests processes and releases a client's frame, whose requests have passed wire.CheckRequest.
@@ -83,6 +85,7 @@ func (h *Frontend) admitRequest(op *operation, request *wire.Request) {
 	s := op.session
 	op.requestID, op.cost = request.Id, workcost.EstimateRequestCost(request)
 	op.isCommit, op.isValidation = request.GetCommit() != nil, request.GetValidate() != nil
+	op.isRead = request.GetRead() != nil
 	op.isUpdate = op.isCommit || request.GetRead().GetIsForUpdate()
 	op.isSearch = request.GetScan() != nil || request.GetTraverse() != nil || request.GetQuery() != nil
 	op.isWatchLoad = request.GetRead().GetThroughSessionServer() || request.GetScan().GetThroughSessionServer()
@@ -129,6 +132,9 @@ func (h *Frontend) enqueueRequest(op *operation, request *wire.Request) {
 
 func (h *Frontend) startRequest(op *operation, request *wire.Request) {
 	op.startedAt = h.process.Now
+	if request.LeaderTimeoutMs != 0 && op.priority == foreground { // a leader may hold it for timeouts.Outage, because of a lock
+		op.expiresAt = op.startedAt + time.Duration(request.LeaderTimeoutMs)*time.Millisecond + timeouts.Outage
+	}
 	op.contention = h.locks.findContention(request.GetCommit().GetTransaction())
 	op.lock = h.locks.findRequestLock(request)
 	if op.session.ranges == nil || !h.guardRequest(op, request) {
@@ -215,6 +221,7 @@ func (h *Frontend) finish(op *operation, response *wire.Response) {
 		op.session.hideObjects(response)
 	}
 	h.admission.release(op, response)
+	response.LeaderWaitMs = uint32(op.group.leaderWait.Milliseconds())
 	if op.isCommit && op.knownCatalogVersion != h.catalogs.current.GetVersion() {
 		response.IndexedPrefixes = h.catalogs.describePrefixes()
 	}

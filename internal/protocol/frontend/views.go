@@ -52,7 +52,7 @@ func (rs *readService) validateReads(op *operation, request *wire.ValidateReques
 		request: request, evaluators: evaluators, sample: rs.placer.DrawSample(request.Parts, nil, op.contention),
 		startedAt: rs.process.Now, release: rs.deferRelease(request), done: done,
 	}
-	op.group, op.calls = callGroup{session: op.session, done: op.finishValidation}, appendValidationCalls(op.calls, request)
+	op.group, op.calls = callGroup{session: op.session, done: op.finishValidation, expiresAt: op.expiresAt}, appendValidationCalls(op.calls, request)
 	if request.Refresh != nil {
 		markMainShard(op.calls)
 	}

@@ -10,9 +10,10 @@ import (
 )
 
 const (
-	// Congestion is 1 at this delay, or at a commit latency of timeouts.Stall, which covers the bottlenecks other than
-	// the event loops.
+	// Congestion is 1 at this delay, or at a latency of timeouts.Stall, which covers the bottlenecks other than
+	// this event loop.
 	targetQueueingDelay = 8 * time.Millisecond
+	maxLatencySample    = 4 * timeouts.Stall
 	// Conflicts cost goodput only if their work displaces other work. So their tolerated fraction falls to
 	// busyConflictFraction as the queueing delay reaches busyQueueingDelay.
 	busyConflictFraction = 0.015
@@ -65,8 +66,14 @@ type limiterWindow struct {
 	squaredIterationSum float64       // likewise
 	demand, topDemand   float64
 	commits             latencySum
+	requests            latencySum // the commits, and the reads and validations of views
 	conflictCount       int
 	topBackgroundCost   time.Duration
+}
+
+// getLatency lets the requests of views raise the mean latency of commits, but not lower it.
+func (w *limiterWindow) getLatency() time.Duration {
+	return max(w.commits.getMean(), w.requests.getMean())
 }
 
 func newLimiter() limiter {
@@ -101,9 +108,14 @@ func (l *limiter) recordIteration(elapsed time.Duration) {
 }
 
 func (l *limiter) recordCommit(latency time.Duration, isConflict bool) {
-	if l.window.commits.add(min(latency, 4*timeouts.Stall)); isConflict {
+	l.recordRequest(latency)
+	if l.window.commits.add(min(latency, maxLatencySample)); isConflict {
 		l.window.conflictCount++
 	}
+}
+
+func (l *limiter) recordRequest(latency time.Duration) {
+	l.window.requests.add(min(latency, maxLatencySample))
 }
 
 // clientDemand is a limiter's knowledge of one client.
@@ -152,13 +164,13 @@ func (l *limiter) computeLimit(d *clientDemand) uint32 {
 	return limit
 }
 
-// adjust changes the share once per mean commit latency. Saturation ends after timeouts.Settling without congestion.
+// adjust changes the share once per mean latency. Saturation ends after timeouts.Settling without congestion.
 func (l *limiter) adjust(now, gateWait, syncLatency time.Duration) {
 	w := l.window
 	if now <= w.endsAt {
 		return
 	}
-	latency := w.commits.getMean()
+	latency := w.getLatency()
 	l.window = limiterWindow{startedAt: now, endsAt: now + min(max(latency, timeouts.Poll), timeouts.Stall)}
 	meanIteration := w.iterationSum / time.Duration(max(w.iterationCount, 1))
 	windowDelay := min(time.Duration(w.squaredIterationSum/float64(now-w.startedAt)), maxIterationSpread*meanIteration)

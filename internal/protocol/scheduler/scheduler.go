@@ -230,6 +230,10 @@ func (s *Scheduler) RecordBulkWrite(latency time.Duration, failure *wire.Failure
 	}
 }
 
+// RecordViewRequest reports the latency of a view's successful foreground read or validation. A server that only passes
+// them on has no other sign that their leaders are overloaded.
+func (s *Scheduler) RecordViewRequest(latency time.Duration) { s.limiter.recordRequest(latency) }
+
 // RecordValidation reports the latency of a successful foreground validation, scan or traversal.
 func (s *Scheduler) RecordValidation(latency time.Duration) {
 	s.rate.recordLatency(validationLatency, latency)

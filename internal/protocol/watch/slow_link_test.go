@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 const (
@@ -84,6 +85,38 @@ func TestWatchOnALinkSlowerThanItsChangesGetsConsistentFrames(t *testing.T) {
 	if err := checkFrames(15); err != nil {
 		t.Error(err)
 	}
+}
+
+// The response to a transaction of the same client waits behind the frames that are on the link. One that has all
+// objects takes 1 s. In the control, the changes need 60% of the link.
+func TestFramesDelayOtherResponsesOnASlowLinkByAtMostOneReload(t *testing.T) {
+	const period, maxDelay = 10 * time.Second, time.Second
+	checkDelay := func(writesPerTick int) error {
+		h, c := newHarness(1<<30), new(slowLinkClient)
+		keys, value := listTaggedKeys("watched", slowLinkKeyCount), strings.Repeat("x", slowLinkValueBytes)
+		h.isSlowClient = true
+		h.startWatch(1, &wire.WatchRequest{Keys: keys})
+		for tick := range int(2 * period / tickInterval) {
+			for index := range writesPerTick {
+				h.publishNow(keys[(tick*writesPerTick+index)%len(keys)], value)
+			}
+			h.tick()
+			c.receiveFrames(h)
+			queuedBytes := 0
+			for _, queued := range c.downloads {
+				queuedBytes += queued.remainingBytes
+			}
+			delay := time.Duration(queuedBytes/slowLinkBytesPerTick) * tickInterval
+			if tick > int(period/tickInterval) && delay > maxDelay {
+				return fmt.Errorf("with %d writes per tick a response would wait %v, expected at most %v", writesPerTick, delay, maxDelay)
+			}
+		}
+		return nil
+	}
+	if err := checkDelay(3); err != nil {
+		t.Fatalf("the control failed: %v", err)
+	}
+	knownbug.ExpectFailure(t, checkDelay(30))
 }
 
 // Key a changes before and after b. Its first change is omitted, and then a lock moves the frontier back between the two.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // startPlacedCluster returns idle servers with F=2 and the production placement.
@@ -140,4 +141,25 @@ func TestSaturatedServerWithMostRequestsIsProtectedAndLimitsNoOther(t *testing.T
 	if err := checkLatencies(healthy, 100*time.Millisecond); err != nil {
 		t.Error(err)
 	}
+}
+
+// The session server leads the shard of most of the client's updates. In the control it is not saturated.
+func TestSaturatedSessionServerWithMostRequestsLimitsNoOther(t *testing.T) {
+	t.Parallel()
+	const warmUp, duration, hotRate = 2 * time.Second, time.Second, 2000
+	knownbug.ExpectFailure(t, checkAfterControl(t, func(isSaturated bool) error {
+		c := startPlacedCluster(t, 10, 10, 20*time.Millisecond)
+		large, hot := c.connectClient()
+		c.loadClients = []*client{large}
+		drawHealthy := c.drawRewritesOn(1, func(replicas []uint32) bool { return !slices.Contains(replicas, hot.id) })
+		if isSaturated {
+			c.stallPeriodically(hot, warmUp+duration+hotTimeout)
+		}
+		c.startStream("hot", hotRate, warmUp+duration, c.drawRewritesOn(1, func(replicas []uint32) bool { return replicas[0] == hot.id }))
+		c.startStream("warm-up", hotRate/10, warmUp, drawHealthy)
+		c.advance(warmUp)
+		healthy := c.startStream("healthy", hotRate/10, duration, drawHealthy)
+		c.advance(duration + hotTimeout)
+		return checkLatencies(healthy, 100*time.Millisecond)
+	}))
 }

@@ -1241,7 +1241,7 @@ export type Failure = Message<"qgraph.wire.v1.Failure"> & {
   unavailableShard?: number | undefined;
 
   /**
-   * with CODE_RETRY: a shard has no leader, and the request was not allowed to wait for one
+   * with CODE_RETRY: a shard has no leader that answers, and the request may wait no longer
    *
    * @generated from field: bool lacks_leader = 180;
    */

@@ -1,0 +1,85 @@
+package frontend
+
+import (
+	"testing"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+const delayedKey = "a"
+
+// readWithDelay sends request as a read of delayedKey. After each tick, isAnswering tells whether the leader answers.
+func (l *readLeaders) readWithDelay(t *testing.T, request *wire.Request, isAnswering func(elapsed time.Duration) bool) (response *wire.Response, elapsed time.Duration) {
+	t.Helper()
+	process := l.frontend.process
+	request.Operation = &wire.Request_Read{Read: &wire.ReadRequest{Keys: []string{delayedKey}}}
+	l.frontend.HandleRequests(1, wire.NewRequestFrame(&wire.RequestBatch{Requests: []*wire.Request{request}}))
+	for response == nil {
+		process.Now, elapsed = process.Now+timeouts.Tick, elapsed+timeouts.Tick
+		process.Scheduler.Run(process.Now, 0)
+		process.Scheduler.Tick(0)
+		l.frontend.calls.advanceCalls()
+		if isAnswering(elapsed) {
+			if err := l.frontend.HandleShardResponse(1, wire.Encode(l.buildResponse(l.queued[len(l.queued)-1]))); err != nil {
+				t.Fatal(err)
+			}
+		}
+		l.frontend.Flush(func(_ uint32, batch *wire.ResponseBatch) {
+			if len(batch.Responses) > 0 {
+				response = batch.Responses[0].CloneVT()
+			}
+		})
+	}
+	return response, elapsed
+}
+
+// The server's own event loop is idle, and it has no commits.
+func TestSlowLeadersLowerTheLimitOfAClientWithOnlyViews(t *testing.T) {
+	const runningCount = 500
+	for latency, expectsLowerLimit := range map[time.Duration]bool{timeouts.Stall / 2: false, 2 * timeouts.Stall: true} {
+		leaders := startReadLeaders(nil)
+		var response *wire.Response
+		request := &wire.Request{RunningCount: runningCount}
+		for range 8 {
+			response, _ = leaders.readWithDelay(t, request, func(elapsed time.Duration) bool {
+				request.Sequence++ // that of another view
+				leaders.frontend.sessions.byClient[1].schedule.RecordRequest(request, 0)
+				return elapsed >= latency
+			})
+		}
+		if response.IsSaturated != expectsLowerLimit || response.TransactionLimit < runningCount != expectsLowerLimit {
+			t.Errorf("with reads of %v the limit is %d and IsSaturated is %t, expected a limit under %d: %t",
+				latency, response.TransactionLimit, response.IsSaturated, runningCount, expectsLowerLimit)
+		}
+	}
+}
+
+func TestReadThatNoLeaderAnswersEndsAtItsLeaderTimeout(t *testing.T) {
+	for leaderTimeoutMs, expected := range map[uint32]time.Duration{0: timeouts.Backstop, 500: 500*time.Millisecond + timeouts.Outage} {
+		response, elapsed := startReadLeaders(nil).readWithDelay(t, &wire.Request{LeaderTimeoutMs: leaderTimeoutMs}, func(time.Duration) bool { return false })
+		if !response.Failure.GetLacksLeader() || elapsed != expected+timeouts.Tick {
+			t.Errorf("with LeaderTimeoutMs %d got %v after %v, expected LacksLeader a tick after %v", leaderTimeoutMs, response.Failure, elapsed, expected)
+		}
+	}
+}
+
+func TestResponseReportsTheWaitForALeaderButNotItsServiceTime(t *testing.T) {
+	const lossTime, electionTime, answerTime = 100 * time.Millisecond, time.Second, 1500 * time.Millisecond
+	leaders, shard := startReadLeaders(nil), keyspace.FindShard(delayedKey, readShardCount)
+	leaders.frontend.routes.MaxParkedCount, leaders.frontend.routes.MaxParkedBytes = 1, 1<<20
+	response, _ := leaders.readWithDelay(t, new(wire.Request), func(elapsed time.Duration) bool {
+		switch elapsed {
+		case lossTime:
+			leaders.frontend.routes.HandleNotLeader(1, shard)
+		case electionTime - timeouts.Tick:
+			leaders.frontend.routes.HandleRoute(1, &wire.Route{Shard: shard, Leader: 1, Round: 2})
+		}
+		return elapsed == answerTime
+	})
+	if response.Failure != nil || int64(response.LeaderWaitMs) != electionTime.Milliseconds() {
+		t.Errorf("got the failure %v and LeaderWaitMs %d, expected none and %d", response.Failure, response.LeaderWaitMs, electionTime.Milliseconds())
+	}
+}
