@@ -7,11 +7,13 @@ import type { Request, Response } from "./wire.js";
 const initialLimit = 64;
 const unstatedLimit = 1024;
 /** A server may grant more, but refuses a client's requests beyond 4,096 (R4). */
-const maxLimit = 3072;
+export const maxLimit = 3072;
 const sequenceModulus = 1 << 14;
 const limitLifetimeMs = 25;
 const silenceTimeoutMs = 100;
 const settlingMs = 1000;
+/** For this long after a saturation, silence raises the limit only to initialLimit. */
+const recoveryDurationMs = 10_000;
 const maxQueueLength = 1 << 16;
 const lastingDelayDivisor = 12;
 const shortQueueDurationMs = 10_000;
@@ -210,9 +212,11 @@ export class Admission {
     this.#limitSetAtMs = nowMs;
   }
 
-  /** Without responses, the running transactions wait for a failover or for each other. */
+  /** Without responses, the running transactions wait for a failover or for each other. The backlog of an overload would keep servers silent. */
   #raiseLimitIfSilent(nowMs: number): void {
     const silenceMs = Math.min(nowMs - this.#limitSetAtMs, this.#getOldestWaitMs(nowMs));
-    if (silenceMs >= silenceTimeoutMs && nowMs >= this.#saturatedUntilMs) this.#setLimit(nowMs, (this.#limit * 3) >> 1);
+    if (silenceMs < silenceTimeoutMs || nowMs < this.#saturatedUntilMs) return;
+    const isRecovering = this.#saturatedUntilMs !== 0 && nowMs < this.#saturatedUntilMs + recoveryDurationMs;
+    this.#setLimit(nowMs, Math.min((this.#limit * 3) >> 1, isRecovering ? Math.max(this.#limit, initialLimit) : maxLimit));
   }
 }

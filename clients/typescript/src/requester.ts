@@ -1,5 +1,5 @@
 import { create, type MessageInitShape } from "@bufbuild/protobuf";
-import type { Slot } from "./admission.js";
+import { maxLimit, type Slot } from "./admission.js";
 import { type Conflict, recordFailure } from "./conflicts.js";
 import type { Connection } from "./connection.js";
 import { type Backoff, type Deadline, drawDelayMs } from "./deadline.js";
@@ -21,8 +21,6 @@ const immediateRerunCount = 6;
 const maxOverloadRetries = 2;
 /** Of one transaction. */
 const maxConcurrentCalls = 1024;
-/** Of all transactions, besides one of each. A server refuses a client's requests beyond 4,096 (R4). */
-const maxExtraCalls = 3072;
 /** A transaction that needs shards in several parts of a split cluster alternates between them this often. */
 const maxDetourCount = 3;
 const maxRedirectedAttempts = 16;
@@ -220,18 +218,17 @@ export class Requester {
     try {
       return await this.#repeatCall(operation, poll);
     } finally {
-      if (--this.#runningCallCount > 0) this.router.extraCallCount--;
+      this.#runningCallCount--;
+      this.router.runningCallCount--;
       while (this.#queuedCalls.length > 0 && this.#tryStartCall()) this.#queuedCalls.shift()!();
     }
   }
 
   /** A transaction may always have one call, so it never waits for another transaction. */
   #tryStartCall(): boolean {
-    if (this.#runningCallCount > 0) {
-      if (this.#runningCallCount >= maxConcurrentCalls || this.router.extraCallCount >= maxExtraCalls) return false;
-      this.router.extraCallCount++;
-    }
+    if (this.#runningCallCount >= (this.router.runningCallCount < maxLimit ? maxConcurrentCalls : 1)) return false;
     this.#runningCallCount++;
+    this.router.runningCallCount++;
     return true;
   }
 

@@ -37,8 +37,8 @@ export class Router {
   readonly referents = new ReferentPredictor();
   /** Unset until a commit has met an index. */
   indexedPrefixes: IndexedPrefixes | undefined;
-  /** The calls in progress of all transactions, besides one of each. */
-  extraCallCount = 0;
+  /** Of all Requesters. */
+  runningCallCount = 0;
   readonly downloads = new DownloadHistory();
   readonly #options: ClientOptions;
   readonly #seedUrls: string[];

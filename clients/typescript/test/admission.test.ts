@@ -104,3 +104,19 @@ test("fewer transactions run than a server accepts requests, whatever it grants"
   await Promise.all(admissions);
   assert.ok(runningCount > 2048 && runningCount < 4096, `${runningCount} transactions ran at once`);
 });
+
+test("silence after a saturation does not start the whole backlog", async (context) => {
+  let nowMs = 0;
+  context.mock.method(performance, "now", () => nowMs);
+  const admission = new Admission(false);
+  admission.obeyLimit(create(ResponseSchema, { transactionLimit: 2, isSaturated: true }), 0);
+  const wakers: (() => void)[] = [];
+  const manualDeadline = { getTimeoutMs: () => 0, sleep: () => new Promise<void>((resolve) => wakers.push(resolve)) } as unknown as Deadline;
+  const started: Slot[] = [];
+  for (let count = 0; count < 1000; count++) void admission.admit(manualDeadline, undefined).then((slot) => started.push(slot));
+  for (; nowMs < 4000; nowMs += 100) {
+    for (const wake of wakers.splice(0)) wake();
+    await new Promise(setImmediate);
+  }
+  assert.ok(started.length >= 64 && started.length <= 4 * 64, `${started.length} transactions started in 4 s, expected 64 per second at most`);
+});

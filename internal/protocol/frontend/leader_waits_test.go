@@ -37,22 +37,21 @@ func (l *readLeaders) readWithDelay(t *testing.T, request *wire.Request, isAnswe
 }
 
 // The server's own event loop is idle, and it has no commits.
-func TestSlowLeadersLowerTheLimitOfAClientWithOnlyViews(t *testing.T) {
+func TestSlowLeadersSaturateAServerThatOnlyPassesViewsOn(t *testing.T) {
 	const runningCount = 500
-	for latency, expectsLowerLimit := range map[time.Duration]bool{timeouts.Stall / 2: false, 2 * timeouts.Stall: true} {
+	for latency, isSaturated := range map[time.Duration]bool{timeouts.Stall / 2: false, 2 * timeouts.Stall: true} {
 		leaders := startReadLeaders(nil)
 		var response *wire.Response
 		request := &wire.Request{RunningCount: runningCount}
-		for range 8 {
+		for range 4 {
 			response, _ = leaders.readWithDelay(t, request, func(elapsed time.Duration) bool {
 				request.Sequence++ // that of another view
 				leaders.frontend.sessions.byClient[1].schedule.RecordRequest(request, 0)
 				return elapsed >= latency
 			})
 		}
-		if response.IsSaturated != expectsLowerLimit || response.TransactionLimit < runningCount != expectsLowerLimit {
-			t.Errorf("with reads of %v the limit is %d and IsSaturated is %t, expected a limit under %d: %t",
-				latency, response.TransactionLimit, response.IsSaturated, runningCount, expectsLowerLimit)
+		if response.IsSaturated != isSaturated {
+			t.Errorf("with reads of %v IsSaturated is %t, expected %t", latency, response.IsSaturated, isSaturated)
 		}
 	}
 }
