@@ -8,6 +8,6 @@
   a proxy's buffers take a megabyte at once. The frame timeout restarts with each MiB. While 8 MiB wait for a client, further large read results are replaced by a request to retry.
   That request queues behind the data, so the client repeats its reads at its link's speed.
 - **A second fault** showed once the first was fixed: 3 of 32 concurrent views of 16 MB still failed on a busy machine. After one change of server, the whole duration of the repeated request counted
-  towards the 4 s that a transaction waits for servers. Time in which large responses arrive no longer counts.
+  towards the 4 s that a transaction waits for servers. Time in which large responses arrive no longer counts. That first [excused too much](view-outlasts-the-outage-limit.md#further-causes).
 - **Cost.** Up to 40 empty batches a second during an upload, and deferred reads run again. TLS shows progress only per record of 16 KiB, so below about 0.5 Mbit/s the Go client may still change servers.
 - **Tests.** `TestResponseThatArrivesSlowlyIsNoSilence`, `TestSlowResponseAroundAFailoverIsNoOutage`, `TestServerAnswersWhileAFrameIsArriving`, `TestReadsThatExceedTheOutputQueueAreDeferred`, `TestFrameTimeoutIsALowestRate`, `faults.test.ts` and `scripted.test.ts`.

@@ -54,11 +54,14 @@ An earlier version, which kept its windows in an overload, had 68 to 122% agains
 The first second has about half of the later rate in both builds.
 
 **Costs.** A new client needs two more round trips, and 25 ms, to reach 64 transactions. A pool of workers that has been refused for a second, and normally waits for over a twelfth of its timeout, is refused for up to 10 s more.
+`TestWorkerPoolIsNotRefusedSoonAfterAnOverload` shows that, and is expected to fail.
 
 ## Open
 
 - **The goodput is not reliably 85%, and no gain is shown.** It reaches 91 to 100% from the fifth second. With a maximum queue delay of 100 ms, `qgraph bench overload --groups --server-cpus 1 --duration 4s` on three cores
   had 96 and 72%, against 79 and 89% before. Part of the first seconds' loss is that of new clients without routes or location hints; that part was not measured.
+  In the simulator, transfers among 20,000 objects keep the whole capacity from the first second on. Among 600 objects, which conflict, the first second has 69% of it, in three seeds.
+  `TestFirstSecondAtFiveTimesTheCapacityKeeps85PercentOfIt` is expected to fail.
 - The failures' p99 in those runs is above the 0.7 s of release b69ded6. The rate of a queue falls severalfold while the limits settle, so waiters turn out to be late only after a second.
 - Hundreds of small clients each have too few starts to measure a rate within 100 ms. In `TestFirstRefusalsAreFastByDefault`, 41 of 15,420 transactions are refused after 2.25 s, and all others commit. It is expected to fail.
 

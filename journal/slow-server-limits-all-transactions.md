@@ -65,6 +65,7 @@ Five servers in a closed loop of 256, in alternating runs on a busy machine, com
 
 - A window covers the server that gets the request. It does not cover a slow participant or follower, or a read that the client splits among leaders.
 - The session server has no window. If it is saturated, it limits the whole client while it gets over half of the requests, and otherwise only its own queue protects it.
+  `TestSaturatedSessionServerWithMostRequestsLimitsNoOther` is expected to fail.
 - While most servers are saturated, transactions for the slowest one can hold most of a client's slots.
 - A commit that has waited in a window often has stale reads, and runs again.
 - A client of an earlier release still obeys the lowest grant.

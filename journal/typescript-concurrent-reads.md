@@ -5,5 +5,6 @@
 - **Cause.** Each call sent its request at once, and a server accepts 4,096 from one client.
 - **Fix.** A transaction has at most 1,024 requests in progress. The others wait in order.
 - **Cost.** Each further 1,024 concurrent reads take another round trip.
-- **Limit.** Five such transactions of one client at once can still exceed the server's limit.
+- **Several transactions.** Five such transactions of one client still exceeded the server's limit. While a client has 3,072 requests in progress, each transaction now sends one at a time.
+  A queue for the whole client was rejected after reading: the reads for a lost shard would fill it, and delay those for healthy ones.
 - **Test.** `clients/typescript/test/concurrent_reads.test.ts`.

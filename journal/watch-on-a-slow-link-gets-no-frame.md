@@ -17,6 +17,7 @@ A blocked backlog is compacted to the last change of each key below the frontier
 so no cut among the omitted changes is shown. The real watcher then got about one frame a second, and never reloaded.
 
 **Cost.** A blocked watcher may keep up to 16 MiB instead of 1, within the server's limit for all backlogs. The window still does not follow the link's rate, so that client's own updates wait about 3 s behind its frames.
+`TestFramesDelayOtherResponsesOnASlowLinkByAtMostOneReload` shows that, and is expected to fail.
 
 ## Tests
 
