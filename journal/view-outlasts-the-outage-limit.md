@@ -28,7 +28,7 @@ The case still failed after 12 to 15 s. Its three remaining servers are paused f
 
 | cause | evidence | fix |
 |---|---|---|
-| Only the latency of commits counted as congestion. A healthy session server that passed views on to starved leaders had no sign of overload. | It granted 400 to 750 transactions while the starved servers granted 3 to 19. Under the lowest grant this had no effect; under [the median](slow-server-limits-all-transactions.md) it has. | The reads and validations of views can raise the mean latency. They never lower that of commits. |
+| Only the latency of commits counted as congestion. A healthy session server that passed views on to starved leaders had no sign of overload. | It granted 400 to 750 transactions while the starved servers granted 4 to 19. Under the lowest grant this had no effect; under [the median](slow-server-limits-all-transactions.md) it has. | The reads and validations of views can raise the mean latency. They never lower that of commits. |
 | Without a response, a client raised its limit by half every 100 ms, from 1 s after a saturation. | During a reconnection the limit rose from 4 to 5,166, and the whole backlog went to one starved server. Requests then took 10 to 19 s. | For 10 s after a saturation, silence raises the limit only to 64. |
 | A download excused all the time before its end, and any batch that a pause split was one. | Waits of 2.3 and 3 s counted as nothing, and the next request had no limit. | Only the periods of downloads are excused. In Go, a single response of 1 MiB still excuses the time before it. |
 | "The shard did not answer within 5s" ended the outage, and a request between two outages had no limit. | With 3.1 s used, two more requests took 5.1 and 4.1 s. | That failure has `lacks_leader`. A read or validation states the rest of the limit in `leader_timeout_ms`, and its server ends it 2 s later, which is the longest wait for a lock. |
