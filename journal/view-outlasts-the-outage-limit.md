@@ -41,11 +41,14 @@ The case still failed after 12 to 15 s. Its three remaining servers are paused f
 **Costs.** A transaction that has lost time to a failover fails sooner in a second one. For 10 s after a saturation, a client whose running transactions all get no response starts 64 a second.
 Older programs ignore both fields.
 
+In six alternating runs of `qgraph bench overload --groups` on four busy cores, the goodput was 64, 26, 60, 75, 59 and 25% before, and 60, 51, 53, 63, 64 and 38% after. The simulator's overloads gave identical numbers.
+
 ## Open
 
 - **Slots expire after 1 s also while the servers are saturated.** With responses of 5 s, a client runs several times its limit, and the excess waits in the servers. A longer lease would let the requests for a lost shard, and slow functions, hold
   the slots of healthy ones; it was not tried. `TestClientKeepsTheLimitOfASaturatedServerWithSlowResponses` is expected to fail.
-- So the case still fails on a busy machine. With a load average of about 150 on 32 cores, its slowest failures took 8.0, 10.1, 9.4, 8.6 and 6.2 s, where it allows 8. Typically one read was served after 5 s, and an outage of 4 s followed.
+- So the case still fails on a busy machine. With a load average of about 150 on 32 cores, its slowest failures took 8.0, 10.1, 9.4, 8.6 and 6.2 s, where it allows 8.
+  With one of about 55, they took 0.8, 8.2, 7.1 and 7.9 s. Typically one read was served after 5 s, and an outage of 4 s followed.
 - A request that is lost with its connection counts as an outage for its whole duration, also if it was only queued.
 - Scans, queries and commits neither report nor limit their waits for leaders in this way.
 
