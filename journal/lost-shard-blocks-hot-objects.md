@@ -61,8 +61,17 @@ workers per depot needed a lost key, partition or group every 100 ms. These are 
 | 1,000 a second | 40%, 13% | 100%, 100%, 96% | 169%, 99% | 100%, 100%, 100% |
 | closed loop | 18%, 12%, 9% | 80%, 77%, 95%, 90% | 45%, 62%, 51% | 85%, 82%, 126%, 111% |
 
-The last run of each row has the final code, and the others lack only the restriction to objects that have met the outage. So a closed loop does not reliably keep 90%. A model-run test measured 64 to 87%, also before these fixes,
-in a client whose commits meet the lost shard. The likely cause, which is not confirmed, is that `pauseIfUnavailable` turns off that client's direct routing after each refusal. Without the failing workers it kept 98% and 107%. One earlier run committed almost nothing even before the failure, at a load average of 147, and did not repeat.
+The last run of each row has the final code, and the others lack only the restriction to objects that have met the outage. The closed loop lacked one more fix, below. Without the failing workers it kept 98% and 107%. One earlier run committed almost nothing even before the failure, at a load average of 147, and did not repeat.
+
+## A refusal turned off direct routing
+
+A model-run test measured 64 to 87%, also before these fixes, in a client whose own commits meet the lost shard. Each refusal by another server than the session server sent all of the client's requests
+through the session server for 2 s, in case that server was cut off. Now the pause ends once the session server reports the same shard, and only repeated commits still go there (`connpool/routing_pause.go`).
+
+Pausing only the requests that name the shard was rejected: a client does not know the shards of its index entries.
+
+On nine servers with 2 ms round trips, a hot object of that client kept 61, 67 and 62% of its closed-loop rate before, and 96, 113 and 101% after, in alternating runs on a busy machine. Its private objects keep 96 to 117%. None failed.
+The test is `TestLostShardPausesOnlyTheRoutingOfRepeatedCommits`.
 
 ## Cost
 

@@ -32,7 +32,7 @@ type router struct {
 	callRate       atomic.Int64 // per routeLifetime, before that
 	scatteredCount atomic.Int64 // of the calls in flight
 	refreshAt      atomic.Int64 // a monotonic time
-	pausedUntil    atomic.Int64 // likewise
+	pause          routingPause
 	correctedAt    atomic.Int64 // likewise
 	requiredUntil  atomic.Int64 // likewise
 }
@@ -138,7 +138,7 @@ func (p *Pool) routeCall(ctx context.Context, sessionServer *Connection, request
 	chosen := p.chooseLockConnection(ctx, sessionServer, request, options)
 	switch {
 	case chosen != nil:
-	case now < p.pausedUntil.Load():
+	case p.pause.includes(request, now):
 	case routes == nil:
 	case options.LeaderLocation != 0:
 		chosen = p.findConnection(sessionServer, routes, routes.Leaders[wire.DecodeLocation(options.LeaderLocation, 0)], true)
@@ -166,14 +166,16 @@ func (p *Pool) routeCall(ctx context.Context, sessionServer *Connection, request
 	if err := ctx.Err(); err != nil {
 		return nil, sent, err
 	}
-	return sessionServer.call(ctx, request, options)
+	response, sent, err = sessionServer.call(ctx, request, options)
+	p.checkUnavailable(response, true)
+	return response, sent, err
 }
 
 // callDirect calls a server other than the session server. If that reports a shard unavailable, a commit's
 // response says that it should be retried, and a read has none.
 func (p *Pool) callDirect(ctx context.Context, c *Connection, request *wire.Request, options txn.CallOptions) (response *wire.Response, sent bool, err error) {
 	response, sent, err = c.call(ctx, request, options)
-	if p.pauseIfUnavailable(response) {
+	if p.checkUnavailable(response, false) {
 		if _, _, isAttempt := request.FindAttempt(); !isAttempt {
 			return nil, sent, nil
 		}
@@ -182,12 +184,12 @@ func (p *Pool) callDirect(ctx context.Context, c *Connection, request *wire.Requ
 	return response, sent, err
 }
 
-// pauseIfUnavailable sends all requests to the session server for a while if response reports a shard unavailable.
-func (p *Pool) pauseIfUnavailable(response *wire.Response) bool {
+// checkUnavailable reports whether response has CODE_UNAVAILABLE, and records that in p.pause.
+func (p *Pool) checkUnavailable(response *wire.Response, isFromSessionServer bool) bool {
 	if response.GetFailure().GetCode() != wire.Code_CODE_UNAVAILABLE {
 		return false
 	}
-	p.pausedUntil.Store(int64(p.environment.GetMonotonicTime() + timeouts.Outage))
+	p.pause.recordRefusal(response.Failure, isFromSessionServer, int64(p.environment.GetMonotonicTime()))
 	return true
 }
 
@@ -225,7 +227,7 @@ func (p *Pool) readFromLeaders(ctx context.Context, sessionServer *Connection, r
 	merged := &wire.Response{Items: make([]*wire.Item, 0, len(read.Keys))}
 	for _, started := range calls[:partCount] {
 		response, err := started.wait(ctx)
-		if err != nil || p.pauseIfUnavailable(response) {
+		if err != nil || p.checkUnavailable(response, false) {
 			return nil
 		}
 		if response.Failure != nil {
