@@ -136,12 +136,13 @@ Each file records one decision or one bug: the problem, the options with their n
 - [Wide transactions starved during an upgrade](wide-transactions-starve-in-upgrade.md)
 - [A series of advisory locks with reads starves a writer](writer-starved-by-locked-reads.md)
 - [A hot object's queue mistakes a slow spell for an overload (open)](hot-queue-mistakes-a-slow-spell.md)
-- [A lost shard blocks hot objects on healthy shards (open)](lost-shard-blocks-hot-objects.md)
+- [A lost shard blocks hot objects on healthy shards](lost-shard-blocks-hot-objects.md)
 - [One pause locked a client out of a hot object](paused-client-lost-its-turns.md)
 - [A pending batch locks shards that share no transaction with the lost one (open)](pending-batch-locks-other-shards.md)
-- [A user with a range right starves on a busy object (open)](range-rights-starve-on-busy-objects.md)
-- [An update of a hot object starves without a fault (open)](updates-of-hot-objects-starve.md)
+- [A user with a range right starved on a busy object](range-rights-starve-on-busy-objects.md)
+- [An update of a hot object starved without a fault](updates-of-hot-objects-starve.md)
 - [Updates of several hot objects are refused far below the limit (open)](several-hot-objects.md)
+- [One client could use all lock requests or resolves of a server](client-shares-of-locks-and-resolves.md)
 
 ## Overload and admission
 
@@ -168,6 +169,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [One slow server limited a client's transactions on all servers](slow-server-limits-all-transactions.md)
 - [A view failed as unavailable long after the outage limit](view-outlasts-the-outage-limit.md)
 - [One server's death under 20,000 watchers failed writes](dial-storm-after-a-server-dies.md)
+- [Waits that one commit woke failed as overloaded](woken-waits-failed-as-overloaded.md)
 
 ## Functions and calls
 
@@ -193,6 +195,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [Queued calls failed long before their timeout](queued-calls-fail-early.md)
 - [An overload of a slow function was never refused](slow-function-is-never-refused.md)
 - [Calls are admitted by their own effect on the server](call-admission.md)
+- [The sequencer kept borrowed keys, and a batch could be 15 times its limit](call-batches-kept-too-much.md)
 
 ## Watches and live queries
 
@@ -222,6 +225,8 @@ Each file records one decision or one bug: the problem, the options with their n
 - [A watch of a group does not visit each key's directory](opening-a-watch-of-a-group.md)
 - [Waking watchers instead of polling them](waking-watchers.md)
 - [A new leader's work for watches follows what has changed](watches-at-a-new-leader.md)
+- [A watch grew past 100,000 objects, and a later restart ended it](watch-grew-past-its-limit.md)
+- [A watch scanned its prefixes one round trip at a time](watch-scanned-prefixes-in-sequence.md)
 
 ## Indexes and queries
 
@@ -256,7 +261,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [A missing bound was taken for the value null](null-query-bound.md)
 - [A query after an unfit write failed as too large](query-after-an-unfit-write.md)
 - [`Wait` slept for a minute after its index was replaced](wait-missed-a-replaced-index.md)
-- [A write of very many index entries never commits (open)](write-of-many-entries-never-commits.md)
+- [A write of very many index entries never committed](write-of-many-entries-never-commits.md)
 - [A condition without a Cherokee letter could depend on its case](condition-that-orders-cherokee.md)
 
 ## Change feed
@@ -288,6 +293,8 @@ Each file records one decision or one bug: the problem, the options with their n
 - [The Kafka example reordered a key's changes after a refusal](kafka-example-reordered.md)
 - [Skipping a failing batch dropped the backlog of other partitions](skipping-a-batch-dropped-a-backlog.md)
 - [Without the metadata's shard, change logs filled healthy disks](change-logs-filled-healthy-disks.md)
+- [A Python consumer stopped at one large transaction](python-consumer-stopped-at-a-large-transaction.md)
+- [Idle long polls starved partitions that had changes](idle-polls-starved-partitions.md)
 
 ## Backup and restore
 
@@ -358,6 +365,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [A restore brought back withdrawn rights](restore-brought-back-withdrawn-rights.md)
 - [The bucket's region was not learned from a refusal](s3-region-was-not-learned.md)
 - [A restore or promotion dropped an unfinished replacement of an index](unfinished-replacement-was-dropped.md)
+- [A standby's waiting backup exited when its servers restarted](waiting-backup-exited-at-a-restart.md)
 
 ## Standby and promotion
 
@@ -383,6 +391,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [A standby of version 3 stops at a unique index with a Cherokee condition (open)](primary-upgraded-before-its-standby.md)
 - [Commands reported success across an unplanned promotion](commands-across-an-unplanned-promotion.md)
 - [Two legal writes stopped a standby for good](merged-writes-stopped-a-standby.md)
+- [A restarted follower did not find a standby whose servers were replaced](follower-lost-a-replaced-standby.md)
 
 ## Import and export
 
@@ -488,9 +497,10 @@ Each file records one decision or one bug: the problem, the options with their n
 - [Outcome records outlived their retention beside an idle shard](watermark-after-a-checkpoint.md)
 - [The write-ahead log](write-ahead-log.md)
 - [A write-back cache, or plain Pebble](write-back-cache.md)
-- [Replays, calls and readers exceed `--memory` (open)](memory-outside-the-budgets.md)
+- [Calls, readers and a schema's check exceeded `--memory`](memory-outside-the-budgets.md)
 - [A replay took up to 20 times `--memory`](replay-exceeded-the-memory-limit.md)
 - [Unchosen entries and snapshots had limits that ignored `--memory`](unchosen-entries-and-snapshots-ignored-memory.md)
+- [A leader's subscriptions have no bound on memory (open)](subscriptions-of-a-leader-have-no-bound.md)
 
 ## Upgrades and formats
 
@@ -643,6 +653,8 @@ Each file records one decision or one bug: the problem, the options with their n
 - [The check of a function's result ran application code](result-check-ran-getters.md)
 - [The board misled its user in an outage](board-in-an-outage.md)
 - [`status` misjudged splits, lost disks and recoveries](status-misjudged-outages.md)
+- [Python called a resolved outcome unknown](python-called-a-resolved-outcome-unknown.md)
+- [Python repeated a request of over 32 MiB](python-repeated-an-oversized-request.md)
 
 ## Tests and CI
 
