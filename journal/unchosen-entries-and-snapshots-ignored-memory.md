@@ -10,7 +10,7 @@ the equal part, and so touch no counter that the executors share.
 
 A shard below its part still takes one entry of any size, which only the limits on requests in progress bound. A delta counts with its logged size.
 
-**Snapshots** get a seventh each, at least 20 MiB. That keeps the former limit at the default `--memory`. With less, a snapshot that starts slowly under heavy writes starts again sooner.
+**Snapshots** keep their 256 MiB on a small server: [a lower limit made backups fail](starting-backup-exceeds-a-small-memory-limit.md).
 
 **Tests.** `TestUnchosenEntriesOfAllShardsShareALimit`: 3.3 MB without the limit, against a bound of 1 MB, and every write still commits. `TestLargestSnapshotEndsAtTheMemoryLimit`.
 

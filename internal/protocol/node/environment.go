@@ -100,7 +100,7 @@ func DefaultLimits(memoryBytes int) Limits {
 		LogBytes:              memoryBytes / 16,
 		UnsyncedLogBytes:      min(max(memoryBytes/16, 8<<20), 64<<20),
 		UnchosenLogBytes:      max(memoryBytes/16, 32<<20),
-		SnapshotBytes:         max(memoryBytes/7, 20<<20),
+		SnapshotBytes:         max(memoryBytes/7, 256<<20), // with less, backups fail under heavy writes
 		CheckpointLogBytes:    min(memoryBytes/4, 1<<30),
 		CheckpointInterval:    time.Minute,
 		LargeRequestCost:      workcost.LargeCost,
