@@ -16,6 +16,7 @@ so both parts would seem connected. The parts therefore grow along the links bet
 because replica sets need not overlap. It is a split only if two parts have a shard that serves. Otherwise the smaller part is cut off, as before.
 
 **A missing link** is put down to a server's start for 2 s after it has loaded its data, and then to the network. A server of an earlier release reports no uptime.
+The search for parts at first lacked that rule, and a model-run test saw a split for one poll in about one of seven staggered restarts of all servers (`TestConnectingServerCausesNoSplit`).
 
 **Tests.** The four tests named `TestStatus...` in the simulator's `status_summary_test.go`. The one for recoveries checks a report every 0.5 ms.
 

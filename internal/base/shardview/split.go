@@ -13,7 +13,8 @@ func FindSplit(shards []Shard) (parts [][]uint32) {
 	}
 	statuses := shards[0].statuses
 	isCut := func(a, b uint32) bool {
-		return slices.Contains(statuses[a].SuspectedServers, b) || slices.Contains(statuses[b].SuspectedServers, a)
+		isSuspected := slices.Contains(statuses[a].SuspectedServers, b) || slices.Contains(statuses[b].SuspectedServers, a)
+		return isSuspected && !statuses[a].IsConnecting() && !statuses[b].IsConnecting()
 	}
 	for _, server := range slices.Sorted(maps.Keys(statuses)) {
 		if statuses[server] != nil {

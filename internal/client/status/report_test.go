@@ -1,12 +1,14 @@
 package status
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"reflect"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
@@ -143,5 +145,28 @@ func TestPlanIsOutdatedOnceADownServerAnswers(t *testing.T) {
 	answers[2] = Answer{Status: &wire.NodeStatus{}}
 	if Aggregate(layout, answers).Rebalancing.IsBalanced {
 		t.Error("the plan is complete although server 2 has returned")
+	}
+}
+
+func TestConnectingServerCausesNoSplit(t *testing.T) {
+	layout, answers := newHealthyCluster()
+	answers[2].Status.Replicas[1].IsLeader, answers[4].Status.Replicas[0].IsLeader = false, true
+	answers[1].Status.SuspectedServers = []uint32{4}
+	answers[2].Status.Replicas[0].Leader, answers[3].Status.Replicas[1].Leader = 1, 4
+	for uptime, isSplit := range map[time.Duration]bool{time.Second: false, time.Minute: true} {
+		answers[4].Status.Gauges = map[string]uint64{wire.UptimeGauge: uint64(uptime.Microseconds())}
+		if parts := Aggregate(layout, answers).Split; len(parts) > 0 != isSplit {
+			t.Errorf("with an uptime of %v, the parts are %v; expected a split: %t", uptime, parts, isSplit)
+		}
+	}
+}
+
+// A server with an invalid certificate keeps its links, so the shards that it leads may still commit.
+func TestShardBehindInvalidCertificatesIsNotDeclaredUnavailable(t *testing.T) {
+	layout, answers := newHealthyCluster()
+	answers[1] = Answer{Err: &tls.CertificateVerificationError{Err: errors.New("certificate has expired")}}
+	const expected = "1 of 4 servers is without a valid certificate (s1), and 1 of 2 shards are not known to serve."
+	if state := Aggregate(layout, answers).Summary.State; state != expected {
+		t.Errorf("got %q, expected %q", state, expected)
 	}
 }

@@ -104,6 +104,8 @@ func (r *Report) describeState() string {
 		clauses = append(clauses, fmt.Sprintf("%d of %d servers %s up", memberCount, memberCount, english.PluralWord(memberCount, "is", "are")))
 	}
 	switch servers := strings.Join(clauses, ", "); {
+	case r.Shards.Unavailable > 0 && len(untrusted) > 0: // those servers keep their links, and may be leaders or voters
+		return fmt.Sprintf("%s, and %d of %d shards are not known to serve.", servers, r.Shards.Unavailable, r.Shards.Total)
 	case r.Shards.Unavailable > r.Shards.Electing:
 		return fmt.Sprintf("%s, and %d of %d shards refuse transactions.", servers, r.Shards.Unavailable-r.Shards.Electing, r.Shards.Total)
 	case len(r.Split) > 0:
