@@ -20,6 +20,10 @@ seconds is excluded from `can-stop`, but not replaced. The report is a gauge of 
 | The age of the oldest unsynced batch alone | It never falls below 5 s on a slow disk under load, which would then be replaced. |
 | Degraded servers do not count | Most are slow by milliseconds, and acknowledge everything. |
 
+**Changes of the layout.** At first, each sync of a slow disk removed the stored outage, which was stored again 3 s later. A model-run test saw 38 layouts in 55 s, with syncs of 6 s.
+The outage of a stalled disk is now stored only after a quarter of `--replace-after`, so an earlier change of controller delays the replacement by up to that much.
+A rise of the stall time below 1 s is ignored, because clocks drift. `TestStalledDiskChangesFewLayouts` counted 18 layouts a minute before; see also `TestDriftOfAStallTimeIsNoProgress`.
+
 **Limits.** `can-stop` counts the server for the first 5 s. A server that has had nothing to write or read since the fault does not know of it.
 
 **Tests.** `TestFollowerWhoseDiskHangsDoesNotCountTowardsAQuorum` and `TestServerIsReplacedOnlyWhileItsDiskMakesNoProgress`.

@@ -6,6 +6,9 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/shardview"
 )
 
+// A smaller rise of a disk's stall time may be only the drift of its server's clock, and must not change the stored outage.
+const maxStallTimeDriftMicroseconds = 1_000_000
+
 // livenessTracker tells a server that is short of CPU from one that is down. Polls of either fail, and its peers suspect
 // it, but only the first still answers them eventually. Replacing it would add to the load.
 type livenessTracker struct {
@@ -23,6 +26,7 @@ func (t *livenessTracker) recordReports(seen *observation, partitioned map[uint3
 	if t.contactTimes == nil {
 		t.contactTimes, t.installCounts = map[uint32]uint64{}, map[uint32]uint64{}
 	}
+	previousStallTimes := t.diskStallTimes
 	t.isStalled, t.diskStallTimes = map[uint32]bool{}, map[uint32]uint64{}
 	catchingUp := findCatchingUpServers(seen.shards)
 	for id, report := range seen.reports {
@@ -30,6 +34,9 @@ func (t *livenessTracker) recordReports(seen *observation, partitioned map[uint3
 			continue
 		}
 		if stallTime := report.Status.GetDiskStallTime(); stallTime != 0 {
+			if previous := previousStallTimes[id]; previous != 0 && stallTime < previous+maxStallTimeDriftMicroseconds {
+				stallTime = previous
+			}
 			t.diskStallTimes[id] = stallTime
 		}
 		installCount := report.Status.Counters["checkpoints_installed"]

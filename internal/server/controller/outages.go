@@ -101,7 +101,11 @@ func (t *outageTracker) getTimeSince(startTime uint64) time.Duration {
 func (t *outageTracker) listDurableOutages(layout *wire.Layout) []*wire.Outage {
 	return slices.DeleteFunc(slices.Clone(t.outages), func(outage *wire.Outage) bool {
 		isStored := wire.Equal(outage, findOutage(layout.Outages, outage.Server))
-		isShort := t.getTimeSince(outage.StartTime) < min(maxUnrecordedOutage, t.replaceAfter/4)
+		minDuration := t.replaceAfter / 4
+		if t.liveness.diskStallTimes[outage.Server] == 0 { // a slow disk restarts its outage with each sync
+			minDuration = min(minDuration, maxUnrecordedOutage)
+		}
+		isShort := t.getTimeSince(outage.StartTime) < minDuration
 		if _, isWorking := t.recoveryTimes[outage.Server]; isWorking {
 			return findOutage(layout.Outages, outage.Server) == nil
 		}

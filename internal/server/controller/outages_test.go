@@ -111,3 +111,16 @@ func TestAnswersOfAServerThatDoesNotCatchUpDoNotPreventReplacement(t *testing.T)
 		}
 	})
 }
+
+// A server derives the time of its disk's last progress from its own clock, which drifts against the cluster time.
+func TestDriftOfAStallTimeIsNoProgress(t *testing.T) {
+	const firstTime = 1_000_000
+	var tracker livenessTracker
+	for _, step := range []struct{ reportedTime, expectedTime uint64 }{{firstTime, firstTime}, {firstTime + 40, firstTime}, {7 * firstTime, 7 * firstTime}} {
+		status := &wire.NodeStatus{Gauges: map[string]uint64{wire.DiskStallGauge: step.reportedTime}}
+		tracker.recordReports(&observation{reports: map[uint32]*wire.AdminResponse{1: {Status: status}}}, nil, 0)
+		if runningTime := tracker.getRunningTime(1, false); runningTime != step.expectedTime {
+			t.Errorf("after a report of %d, the running time is %d, expected %d", step.reportedTime, runningTime, step.expectedTime)
+		}
+	}
+}

@@ -89,3 +89,29 @@ func TestServerIsReplacedOnlyWhileItsDiskMakesNoProgress(t *testing.T) {
 		})
 	}
 }
+
+// Every new layout goes to all servers and clients.
+func TestStalledDiskChangesFewLayouts(t *testing.T) {
+	t.Parallel()
+	const faultDuration, maxChangeCount = time.Minute, 4
+	for _, syncLatency := range []time.Duration{6 * time.Second, time.Hour} {
+		c := newSizedCluster(7, 14)
+		t.Cleanup(c.stopTasks)
+		c.config.faults = []*faultKind{commandsFaultKind}
+		c.startCluster()
+		c.startAdministration()
+		for p := range c.allProcesses {
+			c.stopController(p)
+			c.administration.clockRate, c.administration.maxMoveCount, c.administration.replaceAfter = 1, 0, 2*faultDuration
+			c.startController(p)
+		}
+		c.startUniformLoad(20, never/2)
+		c.runLong(2 * time.Second)
+		firstVersion := c.layout.Version
+		c.servers[4].extraDiskLatency = syncLatency
+		c.runLong(faultDuration)
+		if changeCount := c.layout.Version - firstVersion; changeCount > maxChangeCount {
+			t.Errorf("with syncs of %v, the layout changed %d times, expected at most %d", syncLatency, changeCount, maxChangeCount)
+		}
+	}
+}
