@@ -58,6 +58,11 @@ class FailoverTest(unittest.TestCase):
         with mock.patch("random.randrange", return_value=0):
             return self.enterContext(qgraph.Client(urls, timeout=timeout))
 
+    @unittest.expectedFailure  # see the README's known issues; test_silent_servers_do_not_lengthen_the_timeout is the control
+    def test_short_timeout_reaches_the_server_after_two_silent_ones(self):
+        _, urls = self.start_servers(lambda _: SILENCE, lambda _: SILENCE, lambda _: {})
+        self.assertEqual(self.create_client(urls, timeout=1).send_request("get", {}), {})
+
     def test_lease_is_renewed_before_it_expires_despite_two_silent_servers(self):
         is_renewed, stop, renewal_delays = threading.Event(), threading.Event(), []
 

@@ -74,11 +74,15 @@ type unreleasedFunction struct{ *Function }
 func (unreleasedFunction) Release() {}
 
 func startWorker(t *testing.T, function *Function) (*emptyServer, *callworker.Worker) {
+	return startWorkerWith(t, unreleasedFunction{function})
+}
+
+func startWorkerWith(t *testing.T, function callworker.Function) (*emptyServer, *callworker.Worker) {
 	server := &emptyServer{sessionServer: txn.SessionServer{ShardCount: 1, Cache: txn.NewCache(1 << 20)}, startedAt: time.Now()}
 	worker := callworker.New(callworker.Config{
 		Runtime: server, Replicas: server, ShardCount: 1,
 		AcquireFunction: func(context.Context, *wire.CallRequest) (callworker.Function, error) {
-			return unreleasedFunction{function}, nil
+			return function, nil
 		},
 		StartTask: func(task func(context.Context)) { go task(t.Context()) },
 		Submit:    func(_ *wire.Request, done func(*wire.Response)) { go done(new(wire.Response)) },
