@@ -89,5 +89,6 @@ batches. Routing stays, because it saves two of five round trips on a real netwo
 
 - `board` reassigns at random and views depots, so objects keep following the views. After 70 s on the tiny fleet at a tenth of the default
   rate, that was 1.4 moves per reassignment. Messages fell by 43% and CPU was equal, but stale hints raised a view's p50 from 22 to 31 ms.
+  `TestPlacementDoesNotSlowViewsOfChangingGroups` is expected to fail. Random pairs that leave the viewed groups as they are moved nothing after a warm-up.
 - Groups have no size limit and are never split. Only a shard's load stops their growth.
 - Objects that are created together and used once or twice gain nothing.

@@ -25,4 +25,4 @@ With both, the unchanged benchmark finished in 5 of 5 runs.
 A client without a standby probably waits for its timeout and then dials every server. A gains nothing while the servers have cores of their own: every variant then recovered within about 10 s.
 
 **Open.** On saturated cores the recovery takes 10 to 15 s, and almost nothing commits during the pause. Next: skip the key exchange of a dial that its client has cancelled,
-let peers pass the queue, and resume TLS sessions.
+let peers pass the queue, and resume TLS sessions. `TestCancelledDialGetsNoKeyExchange` shows the first of these, and is expected to fail. No test has the whole storm.

@@ -57,7 +57,7 @@ Two model-run tests of five minutes each found no regression.
 - The bound on the calls' written bytes recovered in 8 of 8 runs. **An overload of calls that write 60 KB also gets another function's small calls refused,** as in add44365: at 256 MiB, 45 to 50% at 550 a second (before: 63%), and all during a burst (88%).
   At 2 GiB, 100 workers get 3 to 6% refused (4%). All functions share the bound; a share for each is the next idea.
 - The fixes for thenables, a certificate's file, lost changes of metadata and Cherokee conditions held. Lost responses, promotions and expiry were not run. In two of four upgrades, a suspended index still answered
-  for about 0.1 s after `index list` had shown its replacement.
+  for about 0.1 s after `index list` had shown [its replacement](suspension-is-listed-early.md).
 
 ## Seeds
 

@@ -72,8 +72,9 @@ half of which started with a jump, with 186 further jumps at changes of the layo
 ## What remains
 
 - Lost commits are ordered by wall clocks, as terms are. If the command's clock is wrong by over three quarters of the time since the last promotion, a lost commit may have a higher cursor than a new one.
-  Kept commits need no clock.
+  Kept commits need no clock. `TestPromotionWithASlowClockExceedsTheTimesOfLostCommits` is expected to fail.
 - An object that a standby copied under 65449ab keeps its low version until its next write. After a switch and a switch back, an unwritten object has its first version again.
+  `TestVersionOfAnUnwrittenObjectDoesNotFallAfterASwitchBack` is expected to fail.
 - An unplanned promotion of a standby that still has cluster version 3 jumps only with its upgrade. A planned switch is refused until then.
 - A page cursor from before cluster version 4 has the index's ID, so another cluster or a rebuilt index refuses it.
 - A backup of 65449ab has no dropped names of indexes.

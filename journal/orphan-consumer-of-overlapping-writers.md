@@ -11,6 +11,7 @@ then no file named it.
 deletes its consumer if the archive names another.
 
 **Stays.** With such paths, a first writer that is killed leaves its consumer, which `changes consumer delete` removes.
+`TestKilledWriterAtAnotherLocationLeavesNoConsumer` is expected to fail.
 
 **Cost.** One listing at a writer's stop.
 

@@ -70,6 +70,7 @@ Two runs with 20 million objects each had one search of 2.2 s, and those with 2 
 on the five event loops, and the search waits for the slowest. Other requests pass between its slices.
 
 This was left as it is. Ordering every change at once would add that time to every import, on all five replicas. An index that is partitioned by a field spreads its entries over all shards, and its first pages took at most 67 ms.
+`TestFirstPageDoesNotWaitForAllUnflushedChanges` is expected to fail.
 
 The first of those runs also had a median of 230 ms for gRPC's pages, and 120 ms for the command's, against 12 ms over HTTP. The benchmark then timed one interface after the other, so those two columns were
 one period of 8 s. Now the interfaces take turns, and gRPC's median is 11.5 ms, against 11.8 over HTTP. The slow period did not recur, so its cause is unknown. Compactions took a third of the servers' CPU directly after the import.

@@ -224,4 +224,5 @@ slow server. Instead the validation subscribes, and the home server wakes the cl
   A later model-run test found 11% of the limit at 1 ms and 50% at 2.5 ms. At 4 ms, 326 transfers were refused, and locks restarted 9,600 times for 1,088 grants. Each transfer holds two roots for
   three dependent reads, so they probably offer the hottest root more than all of its time. No fix was tried. `TestTransfersWithDependentReadsDoNotStarve` is expected to fail.
 - **Wide views and large updates delay writers through CPU.** On four busy cores, the writers' p99 rose from 31 to 87 ms in `view-20000`, and from 93 to 471 in `large-update`,
-  which holds the hot object during its second run. A profile of the servers in `view-20000` showed no single cause.
+  which holds the hot object during its second run. A profile of the servers in `view-20000` showed no single cause. `TestLargeUpdatesDoNotTripleTheP99OfOtherWriters` is expected to fail. It has no view.
+- **Contended machines.** With a round trip of 4 ms and the rates and limits of 1 ms, one of the seeds 1 to 6 has a cliff in the simulator. `TestApplicationHasNoCliffOnAContendedMachine` runs it, and is expected to fail.

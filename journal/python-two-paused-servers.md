@@ -22,4 +22,5 @@ The median with the client of 65449ab and with the current one, which has all la
 
 ## Test
 
-`test_silent_servers_do_not_lengthen_the_timeout`.
+`test_silent_servers_do_not_lengthen_the_timeout`. Each silent server still takes 3 s, so two use up a `timeout` under 6 s:
+`test_short_timeout_reaches_the_server_after_two_silent_ones` is expected to fail.

@@ -9,4 +9,5 @@ A model went through the limits that the manual admits. These have no fix withou
 | A load balancer or a client of b69ded6 that lists a drill's copy writes to it. | The server does not know the client's other addresses. Failing `/readyz` until a promotion would take every restored cluster of b69ded6 out of service in an upgrade, and force a drill behind a load balancer to promote. |
 | A client that starts while only a new, not yet restored cluster answers takes that. | Such a cluster has no relation to the source, and the client has no cluster yet. It would need a cluster ID in its configuration. |
 | A client of b69ded6 ignores terms. | It is released. The fence stops it. |
+| Two promoted copies of a lost primary both serve. | Each knows only that primary, so it fences the other only once the primary runs again. `TestOnlyOneOfTwoPromotedCopiesOfALostPrimaryServes` is expected to fail. |
 | A former primary commits until a fence reaches it. | A [lease](standby.md#the-fence) would let the standby's failure stop the primary. |

@@ -57,6 +57,7 @@ A server on a long probation is now skipped as a successor and in the primary qu
 - Nothing checks that the healthy servers have room. The limit is relative, so at most about half are starved at once, but more can be on probation.
 - A planned handover refuses nothing, but the shard serves nothing for 10 to 12 ms at a round trip of 2 ms: the leader finishes its entries, and the successor syncs its promise, runs phase 1 and chooses an entry. One round trip would need
   a phase 1 that overlaps the old ballot, which was not tried. Clients then use the former leader for up to a second, until they refresh their routes.
+  `TestPlannedHandoverAddsAtMostTwoRoundTrips` is expected to fail.
 
 ## Tests
 

@@ -3,6 +3,7 @@ package standby
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/dalmoor-freight/qgraph"
@@ -21,24 +22,32 @@ func TestOnlyOneOfTwoPromotedCopiesOfALostPrimaryServes(t *testing.T) {
 		restored.waitForRole("a term", func(role status.ClusterRole) bool { return role.Term > 0 })
 	}
 	copies[1].expectSuccess("put", "key", "in the second copy")
-	if _, err := copies[0].runCommand("put", "key", "in the first copy"); err == nil {
-		violation = errors.New("both promoted copies have committed a write")
-	}
+	waitUntil(t, func() error {
+		_, err := copies[0].runCommand("put", "key", "in the first copy")
+		if err == nil {
+			violation = errors.New("both promoted copies have committed a write")
+		} else if !strings.Contains(err.Error(), "is fenced") {
+			return err
+		}
+		return nil
+	})
 	knownbug.ExpectFailure(t, violation)
 }
 
 func TestClientOfALostClusterDoesNotWriteToAnUnrestoredOne(t *testing.T) {
 	lost, unrestored := startPrimary(t), startRestoreTarget(t)
 	lost.forEachServer(lost.Kill)
-	client, err := qgraph.Connect(newStepContext(t), qgraph.Config{Addresses: append(lost.GetAddresses(), unrestored.GetAddresses()...)})
-	if err == nil {
-		defer func() { _ = client.Close() }()
-		err = putObject(newStepContext(t), client, "key", "misdirected")
-	}
 	var violation error
-	if err == nil {
-		violation = errors.New("the client has committed a write in the cluster that awaits its restore")
-	}
+	client := connectClient(t, lost, unrestored)
+	waitUntil(t, func() error {
+		err := putObject(newStepContext(t), client, "key", "misdirected")
+		if err == nil {
+			violation = errors.New("the client has committed a write in the cluster that awaits its restore")
+		} else if errors.Is(err, qgraph.ErrUnavailable) {
+			return err
+		}
+		return nil
+	})
 	knownbug.ExpectFailure(t, violation)
 }
 
