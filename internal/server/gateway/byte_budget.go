@@ -9,31 +9,61 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
 
-// byteBudget bounds the bytes that calls hold. One reservation at a time may exceed the limit, so that the largest call
-// passes, and calls that hold a part of their bytes cannot block each other. It is safe for concurrent use.
+// sizeClassBounds has the most bytes of each size class but the last. The third fits the largest object in base64.
+var sizeClassBounds = [...]int{unchargedMessageBytes, 256 << 10, 3 << 19}
+
+// byteBudget bounds the bytes that calls hold. A slow caller holds its bytes for long, so each size class has its own queue,
+// and a reserve for when other classes use all shared bytes. One reservation of each class may exceed both, so that the
+// largest call passes, and calls that hold a part of their bytes cannot block each other. It is safe for concurrent use.
 type byteBudget struct {
-	limitBytes int
-	errFull    error
+	limitBytes  int // of all but the first class and the exempt reservation of the last
+	sharedBytes int
+	errFull     error
 
 	mutex     sync.Mutex
 	usedBytes int
-	exempt    *reservation   // may exceed limitBytes, or is nil
-	waiters   []*reservation // those that hold bytes come first
+	classes   [len(sizeClassBounds) + 1]sizeClass
+}
+
+type sizeClass struct {
+	reserveBytes int
+	usedBytes    int
+	exempt       *reservation   // does not count towards sharedBytes, or is nil
+	waiters      []*reservation // those that hold bytes come first
 }
 
 func newByteBudget(limitBytes int, holders string) *byteBudget {
-	return &byteBudget{
-		limitBytes: limitBytes, errFull: fmt.Errorf("%w: %s hold more than %d MiB", txn.ErrOverloaded, holders, limitBytes>>20),
+	b := &byteBudget{
+		limitBytes: limitBytes, sharedBytes: limitBytes, errFull: fmt.Errorf("%w: %s use their limit of %d MiB", txn.ErrOverloaded, holders, limitBytes>>20),
 	}
+	b.classes[0].reserveBytes = limitBytes / 4
+	for i := 1; i < len(sizeClassBounds); i++ {
+		b.classes[i].reserveBytes = limitBytes / 16
+		b.sharedBytes -= b.classes[i].reserveBytes + sizeClassBounds[i]
+	}
+	return b
 }
 
 // reservation is one call's part of a byteBudget. One goroutine uses it at a time.
 type reservation struct {
 	budget    *byteBudget
 	byteCount int
+	// expectedBytes is its final size, if that is known. It then occupies no intermediate class while it waits.
+	expectedBytes int
+	// classIndex falls only with a release of all bytes. Otherwise each waiter could become exempt, shrink, and stay.
+	classIndex int
 	// These are set while it waits.
 	requestedBytes int
 	granted        chan struct{}
+}
+
+// findClassIndex returns the class of r after a growth to byteCount.
+func (r *reservation) findClassIndex(byteCount int) int {
+	if byteCount > unchargedMessageBytes {
+		byteCount = max(byteCount, r.expectedBytes)
+	}
+	index, _ := slices.BinarySearch(sizeClassBounds[:], byteCount)
+	return max(index, r.classIndex)
 }
 
 // tryGrow raises r to at least byteCount, and reports whether it could.
@@ -46,31 +76,47 @@ func (r *reservation) tryGrow(byteCount int) bool {
 	return r.tryGrowLocked(byteCount)
 }
 
-// tryGrowLocked lets r pass the waiters only if it is small, or has been admitted before.
+// tryGrowLocked lets r pass the waiters of a class only if it has been admitted to that class before.
 func (r *reservation) tryGrowLocked(byteCount int) bool {
-	isNext := len(r.budget.waiters) == 0 || byteCount <= unchargedMessageBytes || r.isLarge() || r.budget.exempt == r
-	return isNext && r.growLocked(byteCount)
+	index := r.findClassIndex(byteCount)
+	isNext := len(r.budget.classes[index].waiters) == 0 || r.byteCount > 0 && r.classIndex == index
+	if !isNext || !r.growLocked(byteCount) {
+		return false
+	}
+	r.budget.grantWaitersLocked() // r may have left a class
+	return true
 }
 
-func (r *reservation) isLarge() bool { return r.byteCount > unchargedMessageBytes }
-
-// growLocked gives small reservations another quarter of the limit, so that large ones cannot keep them waiting.
 func (r *reservation) growLocked(byteCount int) bool {
-	b := r.budget
-	usedBytes, limitBytes := b.usedBytes+byteCount-r.byteCount, b.limitBytes
-	if byteCount <= unchargedMessageBytes {
-		if limitBytes += limitBytes / 4; b.exempt != nil {
-			limitBytes += b.exempt.byteCount
+	b, index := r.budget, r.findClassIndex(byteCount)
+	class, limitedBytes := &b.classes[index], b.usedBytes+byteCount-r.byteCount
+	for i := range b.classes {
+		if exempt := b.classes[i].exempt; exempt != nil && exempt != r {
+			limitedBytes -= exempt.byteCount
 		}
 	}
-	if usedBytes > limitBytes {
-		if b.exempt != nil && b.exempt != r {
+	classBytes := class.usedBytes + byteCount
+	if r.classIndex == index {
+		classBytes -= r.byteCount
+	}
+	if limitedBytes > b.sharedBytes && classBytes > class.reserveBytes {
+		if class.exempt != nil && class.exempt != r {
 			return false
 		}
-		b.exempt = r
+		class.exempt = r
 	}
-	b.usedBytes, r.byteCount = usedBytes, byteCount
+	r.setLocked(byteCount, index)
 	return true
+}
+
+func (r *reservation) setLocked(byteCount, classIndex int) {
+	b, previous := r.budget, &r.budget.classes[r.classIndex]
+	if previous.exempt == r && (classIndex != r.classIndex || byteCount == 0) {
+		previous.exempt = nil
+	}
+	previous.usedBytes -= r.byteCount
+	b.classes[classIndex].usedBytes += byteCount
+	b.usedBytes, r.byteCount, r.classIndex = b.usedBytes+byteCount-r.byteCount, byteCount, classIndex
 }
 
 // grow is tryGrow that waits for its turn. It returns errFull if ctx ends first.
@@ -84,15 +130,17 @@ func (r *reservation) grow(ctx context.Context, byteCount int) error {
 	if r.tryGrowLocked(byteCount) {
 		return nil
 	}
-	index := len(b.waiters)
-	if r.isLarge() {
+	class := &b.classes[r.findClassIndex(byteCount)]
+	index := len(class.waiters)
+	if r.classIndex > 0 {
 		index = 0
-		for index < len(b.waiters) && b.waiters[index].isLarge() {
+		for index < len(class.waiters) && class.waiters[index].classIndex > 0 {
 			index++
 		}
 	}
 	r.requestedBytes, r.granted = byteCount, make(chan struct{})
-	b.waiters = slices.Insert(b.waiters, index, r)
+	class.waiters = slices.Insert(class.waiters, index, r)
+	b.grantWaitersLocked()
 	b.mutex.Unlock()
 	select {
 	case <-r.granted:
@@ -102,28 +150,40 @@ func (r *reservation) grow(ctx context.Context, byteCount int) error {
 	if r.byteCount == byteCount {
 		return nil
 	}
-	b.waiters = slices.DeleteFunc(b.waiters, func(waiter *reservation) bool { return waiter == r })
+	class.waiters = slices.DeleteFunc(class.waiters, func(waiter *reservation) bool { return waiter == r })
 	b.grantWaitersLocked()
 	return b.errFull
 }
 
 // shrink lowers r to at most byteCount.
-func (r *reservation) shrink(byteCount int) {
-	if byteCount >= r.byteCount {
+func (r *reservation) shrink(byteCount int) { r.resize(min(byteCount, r.byteCount)) }
+
+// resize sets r to byteCount whatever the limit, for bytes that are in memory already.
+func (r *reservation) resize(byteCount int) {
+	if byteCount == r.byteCount {
 		return
 	}
-	b := r.budget
+	b, classIndex := r.budget, 0
+	if byteCount > 0 {
+		classIndex = r.findClassIndex(byteCount)
+	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.usedBytes, r.byteCount = b.usedBytes+byteCount-r.byteCount, byteCount; b.exempt == r && byteCount == 0 || b.usedBytes <= b.limitBytes {
-		b.exempt = nil
+	if r.setLocked(byteCount, classIndex); b.usedBytes <= b.sharedBytes {
+		for i := range b.classes {
+			b.classes[i].exempt = nil
+		}
 	}
 	b.grantWaitersLocked()
 }
 
+// grantWaitersLocked starts with the largest class, because its waiters may leave a smaller one.
 func (b *byteBudget) grantWaitersLocked() {
-	for len(b.waiters) > 0 && b.waiters[0].growLocked(b.waiters[0].requestedBytes) {
-		close(b.waiters[0].granted)
-		b.waiters[0], b.waiters = nil, b.waiters[1:]
+	for i := len(b.classes) - 1; i >= 0; i-- {
+		class := &b.classes[i]
+		for len(class.waiters) > 0 && class.waiters[0].growLocked(class.waiters[0].requestedBytes) {
+			close(class.waiters[0].granted)
+			class.waiters[0], class.waiters = nil, class.waiters[1:]
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -83,9 +84,71 @@ func TestWaitForMemoryEndsAsOverloaded(t *testing.T) {
 		expectCharge(t, a.newCharge(), scanRequest, 2<<20, nil)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		if err := scanPages(ctx, a, new(heldBytes), 1, 1<<20); !errors.Is(err, txn.ErrOverloaded) || len(a.reads.waiters) > 0 {
-			t.Errorf("got %v with %d waiters left, expected ErrOverloaded and none", err, len(a.reads.waiters))
+		waiters := &a.reads.classes[len(sizeClassBounds)].waiters
+		if err := scanPages(ctx, a, new(heldBytes), 1, 2<<20); !errors.Is(err, txn.ErrOverloaded) || len(*waiters) > 0 {
+			t.Errorf("got %v with %d waiters left, expected ErrOverloaded and none", err, len(*waiters))
 		}
+	})
+}
+
+// Slow callers hold all that large reads may have, and further large reads wait.
+func TestSlowReadersDoNotDelaySmallerReads(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		a := newAdmission(16 << 20)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		expectCharge(t, a.newCharge(), scanRequest, 18<<20, nil)
+		if err := scanPages(ctx, a, new(heldBytes), 4, 1<<20); err != nil {
+			t.Errorf("a large read beside one slow reader failed: %v", err)
+		}
+		for a.newCharge().chargeResponse(scanRequest, 2<<20) == nil {
+		}
+		var largeCalls, smallerCalls sync.WaitGroup
+		for range 10 {
+			largeCalls.Go(func() { _ = scanPages(ctx, a, new(heldBytes), 18, 1<<20) })
+		}
+		time.Sleep(time.Second)
+		for _, pageBytes := range slices.Repeat([]int{1000, 40_000, 300_000}, 20) {
+			smallerCalls.Go(func() {
+				if err := scanPages(ctx, a, new(heldBytes), 1, pageBytes); err != nil {
+					t.Errorf("a read of %d bytes failed: %v", pageBytes, err)
+				}
+			})
+		}
+		smallerCalls.Wait()
+		if err := scanPages(ctx, a, new(heldBytes), 1, 1<<20); err != nil {
+			t.Errorf("a read of the largest object failed: %v", err)
+		}
+		largeCalls.Wait()
+	})
+}
+
+func TestStalledUploadsDoNotDelaySmallerRequests(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		const stallTime = time.Minute
+		handler := newAdmission(maxRequestBytes).limitRequests(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+			_, err := io.Copy(io.Discard, request.Body)
+			switch isLarge := request.ContentLength > 2<<20; {
+			case isLarge && err == nil:
+				time.Sleep(stallTime)
+			case !isLarge && err != nil:
+				t.Errorf("a request of %d bytes failed: %v", request.ContentLength, err)
+			}
+		}))
+		var calls sync.WaitGroup
+		startUploads := func(count, byteCount int) {
+			body := strings.Repeat("x", byteCount)
+			for range count {
+				calls.Go(func() {
+					handler.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", strings.NewReader(body)))
+				})
+			}
+			time.Sleep(time.Second)
+		}
+		startUploads(20, 15<<20)
+		startUploads(20, 50_000)
+		startUploads(20, 1_400_000)
+		calls.Wait()
 	})
 }
 

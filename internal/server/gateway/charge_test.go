@@ -41,26 +41,28 @@ func TestRefreshedObjectsDoNotCountTowardsTheReadLimit(t *testing.T) {
 }
 
 func TestReloadsWithoutAFrameAreReleased(t *testing.T) {
-	share := &watchCharge{budget: &watchBudget{limitBytes: testLimitBytes}}
+	share := newWatchCharge(newByteBudget(testLimitBytes, "the watches"))
 	for range 10 {
 		expectCharge(t, share, scanRequest, maxReadBytes, nil)
 		expectCharge(t, share, keepaliveRequest, 0, nil)
 	}
-	if expectCharge(t, share, keepaliveRequest, 0, nil); share.budget.byteCount.Load() != 0 {
-		t.Errorf("an idle watch holds %d bytes, expected 0", share.budget.byteCount.Load())
+	if expectCharge(t, share, keepaliveRequest, 0, nil); share.reservation.budget.usedBytes != 0 {
+		t.Errorf("an idle watch holds %d bytes, expected 0", share.reservation.budget.usedBytes)
 	}
 }
 
 func TestFullWatchBudgetAdmitsOneLargeLoadAndSmallOnes(t *testing.T) {
-	budget := &watchBudget{limitBytes: testLimitBytes}
-	stalled, first, second := &watchCharge{budget: budget}, &watchCharge{budget: budget}, &watchCharge{budget: budget}
+	budget := newByteBudget(testLimitBytes, "the watches")
+	stalled, first, second := newWatchCharge(budget), newWatchCharge(budget), newWatchCharge(budget)
 	stalled.setBytes(0, testLimitBytes)
-	expectCharge(t, first, scanRequest, 1<<20, nil)
-	expectCharge(t, second, scanRequest, 1<<20, txn.ErrOverloaded)
+	expectCharge(t, first, scanRequest, 2<<20, nil)
+	expectCharge(t, second, scanRequest, 2<<20, txn.ErrOverloaded)
 	expectCharge(t, second, scanRequest, unchargedMessageBytes, nil)
-	expectCharge(t, first, scanRequest, 1<<20, nil)
+	expectCharge(t, first, scanRequest, 2<<20, nil)
+	expectCharge(t, newWatchCharge(budget), scanRequest, 40_000, nil)
+	expectCharge(t, newWatchCharge(budget), scanRequest, 1<<20, nil)
 	first.releaseBytes()
-	expectCharge(t, second, scanRequest, 1<<20, nil)
+	expectCharge(t, second, scanRequest, 2<<20, nil)
 }
 
 func TestStallTimeouts(t *testing.T) {
@@ -141,7 +143,7 @@ func (emptyScanRuntime) Call(context.Context, *wire.Request, txn.CallOptions) (*
 }
 
 func TestEmptyPageIsProgressOfALoad(t *testing.T) {
-	share := &watchCharge{budget: &watchBudget{limitBytes: testLimitBytes}}
+	share := newWatchCharge(newByteBudget(testLimitBytes, "the watches"))
 	_, _, err := callRuntime{emptyScanRuntime{}}.Call(context.WithValue(t.Context(), chargeKey{}, share), scanRequest, txn.CallOptions{})
 	if count := share.responseCount.Load(); err != nil || count != 1 {
 		t.Errorf("got %v and %d responses, expected nil and 1", err, count)

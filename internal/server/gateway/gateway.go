@@ -50,8 +50,8 @@ type Gateway struct {
 	logger        *slog.Logger
 	sessions      *sessionPool
 	admission     *admission
-	watchRequests *admission // only the bytes of the requests that are being received
-	watchBudget   watchBudget
+	watchRequests *admission   // only the bytes of the requests that are being received
+	watchBudget   *byteBudget  // separate from the calls, so that no watch makes one fail
 	socketCount   atomic.Int64 // of the open WebSockets
 	report        reportCache
 	lifetime      context.Context // ends at Close
@@ -63,7 +63,8 @@ type Gateway struct {
 func New(backend Backend, authenticator *auth.Authenticator, logger *slog.Logger, limitBytes int) *Gateway {
 	gateway := &Gateway{
 		backend: backend, authenticator: authenticator, logger: logger, sessions: newSessionPool(backend),
-		admission: newAdmission(limitBytes), watchRequests: newAdmission(limitBytes), watchBudget: watchBudget{limitBytes: limitBytes},
+		admission: newAdmission(limitBytes), watchRequests: newAdmission(limitBytes),
+		watchBudget: newByteBudget(limitBytes, "the HTTP watches that are loading or sending"),
 	}
 	gateway.lifetime, gateway.cancel = context.WithCancel(context.Background())
 	return gateway

@@ -146,7 +146,7 @@ type chargedBody struct {
 // stop the requests whose memory it waits for.
 func newChargedBody(request *http.Request, share *charge) chargedBody {
 	body := chargedBody{ReadCloser: request.Body, charge: share, ctx: request.Context()}
-	if request.ProtoMajor == 1 {
+	if share.request.expectedBytes = int(request.ContentLength); request.ProtoMajor == 1 {
 		body.deadline = time.Now().Add(defaultTimeout)
 	}
 	return body

@@ -41,7 +41,7 @@ func (g *Gateway) streamWatch(ctx context.Context, principal *auth.Principal, re
 func (g *Gateway) runWatcher(
 	ctx context.Context, cancel context.CancelCauseFunc, principal *auth.Principal, options *txn.WatchOptions, send func(*qgraphv1.WatchResponse) error,
 ) error {
-	share := &watchCharge{budget: &g.watchBudget}
+	share := newWatchCharge(g.watchBudget)
 	defer share.releaseBytes()
 	ctx = context.WithValue(ctx, chargeKey{}, share)
 	opened, err := openSession(ctx, g.backend, principal, 0)

@@ -1,27 +1,16 @@
 package gateway
 
 import (
-	"fmt"
 	"sync"
 	"sync/atomic"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
-	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
 
-// watchBudget counts the bytes that watches are loading or sending. Calls do not share it, so no watch makes one fail.
-type watchBudget struct {
-	limitBytes int
-	byteCount  atomic.Int64
-	// exemptCharge may load beyond limitBytes. Otherwise partial loads could block each other.
-	exemptCharge atomic.Pointer[watchCharge]
-}
-
-// watchCharge is one watch's share of a watchBudget. The responses of a load arrive concurrently.
+// watchCharge is one watch's share of the bytes that watches are loading or sending. The responses of a load arrive concurrently.
 type watchCharge struct {
-	budget *watchBudget
-
 	mutex        sync.Mutex
+	reservation  reservation
 	loadingBytes int // of the load in progress
 	heldBytes    int // of the last load, or of the frame that is being sent
 
@@ -30,7 +19,9 @@ type watchCharge struct {
 	isRefused     atomic.Bool  // the last such response exceeded the budget
 }
 
-var errWatchesOverloaded = fmt.Errorf("%w: the HTTP watches that are loading or sending have their share of the server's memory", txn.ErrOverloaded)
+func newWatchCharge(budget *byteBudget) *watchCharge {
+	return &watchCharge{reservation: reservation{budget: budget}}
+}
 
 func (c *watchCharge) setBytes(loadingBytes, heldBytes int) {
 	c.mutex.Lock()
@@ -39,10 +30,8 @@ func (c *watchCharge) setBytes(loadingBytes, heldBytes int) {
 }
 
 func (c *watchCharge) setBytesLocked(loadingBytes, heldBytes int) {
-	c.budget.byteCount.Add(int64(loadingBytes + heldBytes - c.loadingBytes - c.heldBytes))
-	if c.loadingBytes, c.heldBytes = loadingBytes, heldBytes; loadingBytes+heldBytes == 0 {
-		c.budget.exemptCharge.CompareAndSwap(c, nil)
-	}
+	c.loadingBytes, c.heldBytes = loadingBytes, heldBytes
+	c.reservation.resize(loadingBytes + heldBytes)
 }
 
 func (c *watchCharge) releaseBytes() { c.setBytes(0, 0) }
@@ -52,7 +41,7 @@ func (c *watchCharge) releaseBytes() { c.setBytes(0, 0) }
 func (c *watchCharge) chargeResponse(request *wire.Request, byteCount int) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	loadingBytes, budget := c.loadingBytes+byteCount, c.budget
+	loadingBytes := c.loadingBytes + byteCount
 	switch {
 	case request.GetWatch() != nil:
 		c.setBytesLocked(0, c.loadingBytes)
@@ -63,10 +52,9 @@ func (c *watchCharge) chargeResponse(request *wire.Request, byteCount int) error
 	case loadingBytes > maxReadBytes:
 		return errReadTooLarge
 	}
-	fits := loadingBytes <= unchargedMessageBytes || budget.byteCount.Load()+int64(byteCount) <= int64(budget.limitBytes)
-	if !fits && budget.exemptCharge.Load() != c && !budget.exemptCharge.CompareAndSwap(nil, c) {
+	if loadingBytes > unchargedMessageBytes && !c.reservation.tryGrow(loadingBytes+c.heldBytes) {
 		c.isRefused.Store(true)
-		return errWatchesOverloaded // the watcher repeats the request after a backoff
+		return c.reservation.budget.errFull // the watcher repeats the request after a backoff
 	}
 	c.isRefused.Store(false)
 	c.responseCount.Add(1)

@@ -50,7 +50,7 @@ func (p *watchProgress) detectStall(ctx context.Context) error {
 		switch {
 		case stallTime < timeout:
 		case p.share.isRefused.Load():
-			return errWatchesOverloaded
+			return p.share.reservation.budget.errFull
 		default:
 			return fmt.Errorf("%w: the watch has not been current for %s, because this server gets no changes from one of its shards; open it again",
 				txn.ErrUnavailable, timeout)
