@@ -24,6 +24,7 @@ type watchedCopies struct {
 	missing      selectedObjects       // must be read
 	loaded       selectedObjects       // staged has all those that exist
 	hasDelivered bool
+	sizes        *objectSizes // nil without a limit on bytes
 }
 
 // selectedObjects are all watched objects of some directory shards, and those with some keys. Both lists are sorted.
@@ -162,7 +163,7 @@ func (c *watchedCopies) takeChanges() (Frame, error) {
 		}
 	}
 	for _, item := range c.staged {
-		if !c.recordDelivery(item) && !frame.Initial {
+		if c.sizes.recordItem(item); !c.recordDelivery(item) && !frame.Initial {
 			continue
 		}
 		object, err := DecodeItem(item)

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -393,8 +392,7 @@ func (w *Watcher) consumeFrames() (result Frame, isReady bool, err error) {
 		return w.members.takeChanges()
 	}
 	result, err = w.copies.takeChanges()
-	if len(w.copies.keys)+len(w.copies.delivered) > keyspace.MaxReadObjects { // the next load would fail, at any later time
-		w.finalError = errWatchTooLarge
+	if w.finalError = w.copies.checkSize(); w.finalError != nil {
 		w.isCurrent.Store(false)
 		return Frame{}, false, w.finalError
 	}

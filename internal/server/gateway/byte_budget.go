@@ -16,7 +16,6 @@ var sizeClassBounds = [...]int{unchargedMessageBytes, 256 << 10, 3 << 19}
 // and a reserve for when other classes use all shared bytes. One reservation of each class may exceed both, so that the
 // largest call passes, and calls that hold a part of their bytes cannot block each other. It is safe for concurrent use.
 type byteBudget struct {
-	limitBytes  int // of all but the first class and the exempt reservation of the last
 	sharedBytes int
 	errFull     error
 
@@ -29,12 +28,13 @@ type sizeClass struct {
 	reserveBytes int
 	usedBytes    int
 	exempt       *reservation   // does not count towards sharedBytes, or is nil
-	waiters      []*reservation // those that hold bytes come first
+	waiters      []*reservation // those that have been admitted to the class come first
 }
 
+// newByteBudget returns one whose limitBytes covers all but the first class, and the exempt reservation of the last.
 func newByteBudget(limitBytes int, holders string) *byteBudget {
 	b := &byteBudget{
-		limitBytes: limitBytes, sharedBytes: limitBytes, errFull: fmt.Errorf("%w: %s use their limit of %d MiB", txn.ErrOverloaded, holders, limitBytes>>20),
+		sharedBytes: limitBytes, errFull: fmt.Errorf("%w: %s use their limit of %d MiB", txn.ErrOverloaded, holders, limitBytes>>20),
 	}
 	b.classes[0].reserveBytes = limitBytes / 4
 	for i := 1; i < len(sizeClassBounds); i++ {
@@ -66,6 +66,10 @@ func (r *reservation) findClassIndex(byteCount int) int {
 	return max(index, r.classIndex)
 }
 
+func (r *reservation) isAdmittedTo(classIndex int) bool {
+	return r.byteCount > 0 && r.classIndex == classIndex
+}
+
 // tryGrow raises r to at least byteCount, and reports whether it could.
 func (r *reservation) tryGrow(byteCount int) bool {
 	if byteCount <= r.byteCount {
@@ -79,7 +83,7 @@ func (r *reservation) tryGrow(byteCount int) bool {
 // tryGrowLocked lets r pass the waiters of a class only if it has been admitted to that class before.
 func (r *reservation) tryGrowLocked(byteCount int) bool {
 	index := r.findClassIndex(byteCount)
-	isNext := len(r.budget.classes[index].waiters) == 0 || r.byteCount > 0 && r.classIndex == index
+	isNext := len(r.budget.classes[index].waiters) == 0 || r.isAdmittedTo(index)
 	if !isNext || !r.growLocked(byteCount) {
 		return false
 	}
@@ -130,11 +134,12 @@ func (r *reservation) grow(ctx context.Context, byteCount int) error {
 	if r.tryGrowLocked(byteCount) {
 		return nil
 	}
-	class := &b.classes[r.findClassIndex(byteCount)]
+	classIndex := r.findClassIndex(byteCount)
+	class := &b.classes[classIndex]
 	index := len(class.waiters)
-	if r.classIndex > 0 {
+	if r.isAdmittedTo(classIndex) {
 		index = 0
-		for index < len(class.waiters) && class.waiters[index].classIndex > 0 {
+		for index < len(class.waiters) && class.waiters[index].isAdmittedTo(classIndex) {
 			index++
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -148,4 +150,45 @@ func TestEmptyPageIsProgressOfALoad(t *testing.T) {
 	if count := share.responseCount.Load(); err != nil || count != 1 {
 		t.Errorf("got %v and %d responses, expected nil and 1", err, count)
 	}
+}
+
+// pageRuntime answers every request with a page of 1 MiB.
+type pageRuntime struct {
+	txn.Runtime
+	content   []byte
+	callCount atomic.Int64
+}
+
+func (r *pageRuntime) Call(context.Context, *wire.Request, txn.CallOptions) (*wire.Response, bool, error) {
+	r.callCount.Add(1)
+	time.Sleep(time.Millisecond)
+	return &wire.Response{Items: []*wire.Item{{Content: r.content}}}, true, nil
+}
+
+func TestConcurrentLoadsWaitForTheirMemory(t *testing.T) {
+	const watchCount, scanCount, pageCount = 32, 2, 2
+	bubble.Run(t, func(t *testing.T) {
+		budget, runtime := newByteBudget(16<<20, "the watches"), &pageRuntime{content: make([]byte, 1<<20)}
+		var watches sync.WaitGroup
+		for range watchCount {
+			watches.Go(func() {
+				share := newWatchCharge(budget)
+				defer share.releaseBytes()
+				var scans sync.WaitGroup
+				for range scanCount {
+					scans.Go(func() {
+						for range pageCount {
+							if _, _, err := (callRuntime{runtime}).Call(context.WithValue(t.Context(), chargeKey{}, share), scanRequest, txn.CallOptions{}); err != nil {
+								t.Error(err)
+							}
+						}
+					})
+				}
+				scans.Wait()
+			})
+		}
+		if watches.Wait(); runtime.callCount.Load() > watchCount*scanCount*(pageCount+2) || budget.usedBytes != 0 {
+			t.Errorf("the loads read %d pages and left %d bytes, expected at most 2 repetitions per scan, and 0", runtime.callCount.Load(), budget.usedBytes)
+		}
+	})
 }

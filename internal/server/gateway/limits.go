@@ -119,10 +119,15 @@ func (c *charge) runWithinReadBudget(ctx context.Context, transaction func() err
 			return err
 		}
 		c.reads.shrink(0)
-		if err := c.reads.grow(ctx, max(min(readGrowthFactor*heldBytes, c.reads.budget.limitBytes), heldBytes)); err != nil {
+		if err := c.reads.growForRepetition(ctx, heldBytes); err != nil {
 			return err
 		}
 	}
+}
+
+// growForRepetition waits for the memory of a read that has been refused at refusedBytes.
+func (r *reservation) growForRepetition(ctx context.Context, refusedBytes int) error {
+	return r.grow(ctx, max(min(readGrowthFactor*refusedBytes, r.budget.sharedBytes), refusedBytes))
 }
 
 // resetReadBytes precedes each run, which takes over the reservation of the last.

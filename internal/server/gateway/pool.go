@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -39,8 +40,25 @@ type callRuntime struct{ txn.Runtime }
 // gateway cannot know whether its response reaches the caller.
 func (callRuntime) PostAcknowledgement(*wire.Acknowledge) {}
 
-// Call charges the objects that are read to the HTTP call or watch of ctx.
+// Call charges the objects that are read to the HTTP call or watch of ctx. A watch has no transaction to end, so it waits for
+// memory here, without the response.
 func (r callRuntime) Call(ctx context.Context, request *wire.Request, options txn.CallOptions) (*wire.Response, bool, error) {
+	for {
+		response, sent, err := r.callAndCharge(ctx, request, options)
+		if err == nil {
+			return response, sent, nil
+		}
+		share, isWatch := ctx.Value(chargeKey{}).(*watchCharge)
+		if !isWatch || !errors.Is(err, share.reservation.budget.errFull) {
+			return response, sent, err
+		}
+		if err := share.waitForMemory(ctx); err != nil {
+			return nil, sent, err
+		}
+	}
+}
+
+func (r callRuntime) callAndCharge(ctx context.Context, request *wire.Request, options txn.CallOptions) (*wire.Response, bool, error) {
 	response, sent, err := r.Runtime.Call(ctx, request, options)
 	byteCount := 0
 	for _, item := range response.GetItems() {

@@ -59,6 +59,7 @@ func (g *Gateway) runWatcher(
 	}
 	defer watcher.Close()
 	watcher.SetConcurrentRunner(session.RunConcurrently)
+	watcher.LimitObjectBytes(maxReadBytes)
 	progress := &watchProgress{isCurrent: watcher.IsCurrent, share: share}
 	go func() { cancel(progress.detectStall(ctx)) }()
 	for {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 
@@ -9,7 +10,11 @@ import (
 
 // watchCharge is one watch's share of the bytes that watches are loading or sending. The responses of a load arrive concurrently.
 type watchCharge struct {
+	waitSlot chan struct{} // full during waitForMemory
+
 	mutex        sync.Mutex
+	isWaiting    bool // waitForMemory has the exclusive use of reservation
+	refusedBytes int  // what the last refused response needed, until waitForMemory has reserved that
 	reservation  reservation
 	loadingBytes int // of the load in progress
 	heldBytes    int // of the last load, or of the frame that is being sent
@@ -20,7 +25,7 @@ type watchCharge struct {
 }
 
 func newWatchCharge(budget *byteBudget) *watchCharge {
-	return &watchCharge{reservation: reservation{budget: budget}}
+	return &watchCharge{waitSlot: make(chan struct{}, 1), reservation: reservation{budget: budget}}
 }
 
 func (c *watchCharge) setBytes(loadingBytes, heldBytes int) {
@@ -52,12 +57,33 @@ func (c *watchCharge) chargeResponse(request *wire.Request, byteCount int) error
 	case loadingBytes > maxReadBytes:
 		return errReadTooLarge
 	}
-	if loadingBytes > unchargedMessageBytes && !c.reservation.tryGrow(loadingBytes+c.heldBytes) {
+	neededBytes := loadingBytes + c.heldBytes
+	if c.isWaiting || loadingBytes > unchargedMessageBytes && !c.reservation.tryGrow(neededBytes) {
+		c.refusedBytes = max(c.refusedBytes, neededBytes)
 		c.isRefused.Store(true)
-		return c.reservation.budget.errFull // the watcher repeats the request after a backoff
+		return c.reservation.budget.errFull
 	}
 	c.isRefused.Store(false)
 	c.responseCount.Add(1)
-	c.setBytesLocked(loadingBytes, c.heldBytes)
+	c.loadingBytes = loadingBytes
+	c.reservation.resize(max(neededBytes, c.reservation.byteCount))
 	return nil
+}
+
+// waitForMemory precedes the repetition of a request whose response has been refused.
+func (c *watchCharge) waitForMemory(ctx context.Context) error {
+	c.waitSlot <- struct{}{}
+	defer func() { <-c.waitSlot }()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	refusedBytes := c.refusedBytes
+	if c.refusedBytes = 0; refusedBytes <= c.reservation.byteCount {
+		return nil
+	}
+	c.isWaiting = true
+	c.mutex.Unlock() // concurrent responses are dropped meanwhile
+	err := c.reservation.growForRepetition(ctx, refusedBytes)
+	c.mutex.Lock()
+	c.isWaiting = false
+	return err
 }

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	qgraphv1 "github.com/dalmoor-freight/qgraph/api/v1"
+	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
 )
@@ -87,4 +88,35 @@ func TestWatchesEndOnAnIsolatedServer(t *testing.T) {
 	requireNoError(t, local.Kill(1))
 	requireNoError(t, local.Kill(2))
 	expectNextMessages(t, watches, `{"error":{"code":"unavailable"`)
+}
+
+func TestWatchEndsOnceItGrowsPastItsBytes(t *testing.T) {
+	local := clustertest.Start(t, devcluster.Config{ServerCount: 1, ShardCount: 4, FaultTolerance: devcluster.NoFaultTolerance})
+	c, value := caller{url: local.GetURL(0)}, strings.Repeat("x", 1_000_000)
+	stream, err := c.newGRPCClient(t).Watch(t.Context(), &qgraphv1.WatchRequest{Prefixes: []string{"{a}/"}})
+	requireNoError(t, err)
+	defer stream.Close()
+	// commitAndReceive reports whether the watch has delivered the change.
+	commitAndReceive := func(operation string) bool {
+		c.expect(t, "/v1/commit", `{"operations": [`+operation+`]}`, 200, "")
+		for stream.Receive() {
+			if len(stream.Msg().Objects) > 0 {
+				return true
+			}
+		}
+		return false
+	}
+	formatPut := func(index int) string { return fmt.Sprintf(`{"put": {"key": "{a}/%d", "value": %q}}`, index, value) }
+	const fittingCount = 67
+	for index := range fittingCount {
+		if !commitAndReceive(formatPut(index)) {
+			t.Fatalf("the watch ended at object %d: %v", index, stream.Err())
+		}
+	}
+	if !commitAndReceive(`{"delete": {"key": "{a}/0"}}`) || !commitAndReceive(formatPut(fittingCount)) {
+		t.Fatalf("the watch ended at the replacement of an object: %v", stream.Err())
+	}
+	if commitAndReceive(formatPut(0)) || !strings.Contains(fmt.Sprint(stream.Err()), "64 MiB") {
+		t.Errorf("got the error %v at %d objects of 1 MB, expected the limit of 64 MiB", stream.Err(), fittingCount+1)
+	}
 }
