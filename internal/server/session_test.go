@@ -249,3 +249,18 @@ func TestLargeReadsAreSpreadOverIterations(t *testing.T) {
 		}
 	}
 }
+
+func TestPausedFrameDoesNotBlockAnother(t *testing.T) {
+	const frameBytes = 20 << 20 // the budget is 16 MiB
+	servers, addresses := startCluster(t, 1, server.Config{MemoryBytes: 256 << 20})
+	incomplete := append(encodeHeader(frameBytes), make([]byte, frameBytes-1)...)
+	var conns []*transport.Conn
+	for _, expectedBytes := range []string{"2.09", "4.18", "4.18"} {
+		conn, socket, _ := openSession(t, addresses[0])
+		_, err := socket.Write(incomplete)
+		requireSuccess(t, err)
+		waitForPage(t, servers[0].config.HTTPAddress, "/metrics", "qgraph_incomplete_frame_bytes "+expectedBytes)
+		conns = append(conns, conn)
+	}
+	requireRejection(t, conns[1], "arrives slowly")
+}

@@ -93,7 +93,7 @@ type frameReader struct {
 	timer      *time.Timer // of the frame being read, or nil
 	// handleProgress, unless it is nil, is called when a part of a frame has arrived.
 	handleProgress func()
-	charge         frameCharge
+	charge         *frameCharge
 	// lendsPayloads lets readPayload return a part of buffer, which the next call overwrites.
 	lendsPayloads bool
 }
@@ -174,6 +174,7 @@ func (r *frameReader) readBytes(size int) ([]byte, error) {
 		if len(payload) == cap(payload) {
 			capacity := min(size, 4*max(len(payload), len(r.buffer)))
 			r.waitForMemory(capacity, size)
+			r.charge.startInputWait()
 			payload = append(make([]byte, 0, capacity), payload...)
 		}
 		free := payload[len(payload):cap(payload)]

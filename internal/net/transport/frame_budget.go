@@ -1,10 +1,9 @@
 package transport
 
 import (
-	"math"
+	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -15,116 +14,189 @@ const (
 	maxMediumFrameBytes = 2 << 20
 	// budgetRetryInterval separates the attempts of a connection to reserve memory for its frame.
 	budgetRetryInterval = 5 * time.Millisecond
+	// A frame is slow once the receiver has waited for its sender for Options.FrameTimeout / slowFrameDivisor in total.
+	slowFrameDivisor = 30
 )
 
+var errSlowFrameEvicted = errors.New("the server lacks the memory for a large frame that arrives slowly")
+
 // Budget limits the memory for incomplete frames, over any number of connections. One that lacks memory is not read.
-type Budget struct{ large, medium byteCounter }
+type Budget struct {
+	mutex         sync.Mutex // also guards the frameCharges
+	large, medium frameShare
+}
 
 // SetLimit gives large frames limitBytes, and medium ones half as much. It precedes the first connection.
 func (b *Budget) SetLimit(limitBytes int) {
-	b.large.limitBytes, b.medium.limitBytes = int64(limitBytes), int64(limitBytes/2)
+	b.large.limitBytes, b.medium.limitBytes = limitBytes, limitBytes/2
 }
 
 // GetUsedBytes returns the memory that is charged now.
-func (b *Budget) GetUsedBytes() int { return int(b.large.usedBytes.Load() + b.medium.usedBytes.Load()) }
-
-// byteCounter sums the charges of connections.
-type byteCounter struct {
-	limitBytes int64 // 0 is no limit
-	usedBytes  atomic.Int64
-
-	mutex sync.Mutex
-	// overLimit has the charges that have met the limit during their current frame. The first may exceed it, so that the
-	// largest frame passes, and incomplete ones cannot block each other.
-	overLimit []*charge
-}
-
-// mayExceedLimit adds c to overLimit if necessary. The caller holds the mutex of c.
-func (b *byteCounter) mayExceedLimit(c *charge) bool {
+func (b *Budget) GetUsedBytes() int {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if !c.hasMetLimit {
-		c.hasMetLimit, b.overLimit = true, append(b.overLimit, c)
+	return b.large.usedBytes + b.medium.usedBytes
+}
+
+// frameShare is the part of a Budget for one range of sizes.
+type frameShare struct {
+	limitBytes, usedBytes int // a limit of 0 is none
+	// The queues have the frames that have met the limit. The first of each may exceed it, so that the largest frame
+	// passes, incomplete ones cannot block each other, and slow ones do not block the others.
+	fastQueue, slowQueue []*frameCharge
+}
+
+// getLimitedBytes omits the first slow frame.
+func (s *frameShare) getLimitedBytes() int {
+	if len(s.slowQueue) > 0 {
+		return s.usedBytes - s.slowQueue[0].byteCount
 	}
-	return b.overLimit[0] == c
+	return s.usedBytes
 }
 
-func (b *byteCounter) removeOverLimit(c *charge) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	c.hasMetLimit, b.overLimit = false, slices.DeleteFunc(b.overLimit, func(other *charge) bool { return other == c })
-}
-
-// charge is one connection's part of a byteCounter. A nil charge has no limit.
-type charge struct {
-	counter   *byteCounter
-	maxBytes  int64        // more is not counted
-	byteCount atomic.Int64 // changed only under mutex
-
-	mutex                 sync.Mutex
-	isClosed, hasMetLimit bool
-}
-
-// setBytes records what the connection holds. It returns false, and changes nothing, if an increase has no room.
-func (c *charge) setBytes(heldBytes int) bool {
-	if c == nil {
+// canGrow adds c to a queue if the limit has no room for increaseBytes.
+func (s *frameShare) canGrow(c *frameCharge, increaseBytes int) bool {
+	queue, limitBytes := &s.fastQueue, s.limitBytes
+	isSlow := c.isSlow()
+	if isSlow {
+		queue, limitBytes = &s.slowQueue, limitBytes/4*3 // the rest is for new frames, whose speed is unknown
+	}
+	if s.limitBytes == 0 || s.getLimitedBytes()+increaseBytes <= limitBytes {
 		return true
 	}
-	byteCount := min(int64(max(heldBytes-UnchargedBytes, 0)), c.maxBytes)
-	if byteCount == c.byteCount.Load() {
+	s.demoteSlowFrames()
+	if len(s.fastQueue) > 0 && s.fastQueue[0] == c {
 		return true
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.isClosed || c.setBytesLocked(byteCount)
+	if c.queue != queue {
+		c.moveToQueue(queue)
+	}
+	if !isSlow && s.fastQueue[0].isSlow() {
+		s.fastQueue[0].evict()
+	}
+	return (*queue)[0] == c
 }
 
-func (c *charge) setBytesLocked(byteCount int64) bool {
-	counter, increase := c.counter, byteCount-c.byteCount.Load()
-	isOverLimit := counter.limitBytes > 0 && increase > 0 && counter.usedBytes.Load()+increase > counter.limitBytes
-	if isOverLimit && !counter.mayExceedLimit(c) {
+// demoteSlowFrames moves slow frames from the start of fastQueue to slowQueue, while that keeps the share's bound.
+func (s *frameShare) demoteSlowFrames() {
+	for len(s.fastQueue) > 0 && s.fastQueue[0].isSlow() && (len(s.slowQueue) == 0 || s.getLimitedBytes() <= s.limitBytes) {
+		s.fastQueue[0].moveToQueue(&s.slowQueue)
+	}
+}
+
+// frameCharge is one connection's part of a Budget. A nil one has no limit.
+type frameCharge struct {
+	budget *Budget
+	conn   *Conn
+	// share is nil between frames. Only the connection's reader changes it.
+	share     *frameShare
+	queue     *[]*frameCharge // of share, or nil
+	byteCount int
+	// inputWaitTime is how long the current frame has waited for its sender, without the wait since inputWaitStart, which may be 0.
+	inputWaitTime, inputWaitStart time.Duration
+	isClosed, isEvicted           bool
+}
+
+func (c *frameCharge) getInputWaitTime() time.Duration {
+	if c.inputWaitStart == 0 {
+		return c.inputWaitTime
+	}
+	return c.inputWaitTime + getMonotonicTime() - c.inputWaitStart
+}
+
+func (c *frameCharge) getSlowWaitTime() time.Duration {
+	return c.conn.options.FrameTimeout / slowFrameDivisor
+}
+
+func (c *frameCharge) isSlow() bool {
+	return c.getSlowWaitTime() > 0 && c.getInputWaitTime() > c.getSlowWaitTime()
+}
+
+// moveToQueue takes nil for none.
+func (c *frameCharge) moveToQueue(queue *[]*frameCharge) {
+	if c.queue != nil {
+		*c.queue = slices.DeleteFunc(*c.queue, func(other *frameCharge) bool { return other == c })
+	}
+	if c.queue = queue; queue == nil {
+		return
+	}
+	// Frames that will prove slow would each delay c by that much, so it passes those whose senders have been clearly slower.
+	index, maxWaitTime := len(*queue), c.getInputWaitTime()+c.getSlowWaitTime()/10
+	for queue == &c.share.fastQueue && index > 1 && (*queue)[index-1].getInputWaitTime() > maxWaitTime {
+		index--
+	}
+	*queue = slices.Insert(*queue, index, c)
+}
+
+func (c *frameCharge) evict() {
+	if !c.isEvicted {
+		c.isEvicted = true
+		go c.conn.reject(errSlowFrameEvicted) //nolint:errcheck // Receive returns the error
+	}
+}
+
+// reserve reports whether the connection may hold capacity bytes of a frame of frameBytes. It ends a wait for input.
+func (c *frameCharge) reserve(capacity, frameBytes int) bool {
+	if c == nil || capacity <= UnchargedBytes {
+		return true
+	}
+	c.budget.mutex.Lock()
+	defer c.budget.mutex.Unlock()
+	if c.isClosed {
+		return true
+	}
+	if c.share = &c.budget.large; frameBytes <= maxMediumFrameBytes {
+		c.share = &c.budget.medium
+	}
+	c.inputWaitTime, c.inputWaitStart = c.getInputWaitTime(), 0
+	increaseBytes := capacity - UnchargedBytes - c.byteCount
+	if increaseBytes > 0 && !c.share.canGrow(c, increaseBytes) {
 		return false
 	}
-	counter.usedBytes.Add(increase)
-	if c.byteCount.Store(byteCount); byteCount == 0 && c.hasMetLimit {
-		counter.removeOverLimit(c)
-	}
+	c.share.usedBytes += increaseBytes
+	c.byteCount += increaseBytes
 	return true
 }
 
-func (c *charge) close() {
+// startInputWait reports that the connection's reader waits for the rest of a frame.
+func (c *frameCharge) startInputWait() {
 	if c == nil {
 		return
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.isClosed = true
-	c.setBytesLocked(0)
-}
-
-// frameCharge is one connection's part of a Budget. The zero value has no limit.
-type frameCharge struct{ large, medium *charge }
-
-func (b *Budget) newCharge(isClosed bool) frameCharge {
-	return frameCharge{
-		&charge{counter: &b.large, maxBytes: math.MaxInt64, isClosed: isClosed}, &charge{counter: &b.medium, maxBytes: math.MaxInt64, isClosed: isClosed},
+	if c.share != nil { // otherwise no queue has c
+		c.budget.mutex.Lock()
+		defer c.budget.mutex.Unlock()
 	}
+	c.inputWaitTime, c.inputWaitStart = c.getInputWaitTime(), getMonotonicTime()
 }
 
-// reserve reports whether the connection may hold capacity bytes of a frame of frameBytes.
-func (c frameCharge) reserve(capacity, frameBytes int) bool {
-	if frameBytes <= maxMediumFrameBytes {
-		return c.medium.setBytes(capacity)
+// release follows each frame.
+func (c *frameCharge) release() {
+	if c == nil {
+		return
 	}
-	return c.large.setBytes(capacity)
+	if c.share != nil {
+		c.budget.mutex.Lock()
+		defer c.budget.mutex.Unlock()
+		c.releaseLocked()
+		c.share = nil
+	}
+	c.inputWaitTime, c.inputWaitStart = 0, 0
 }
 
-func (c frameCharge) release() {
-	c.large.setBytes(0)
-	c.medium.setBytes(0)
+func (c *frameCharge) releaseLocked() {
+	if c.moveToQueue(nil); c.share != nil {
+		c.share.usedBytes -= c.byteCount
+	}
+	c.byteCount = 0
 }
 
-func (c frameCharge) close() {
-	c.large.close()
-	c.medium.close()
+// close may be called by any goroutine.
+func (c *frameCharge) close() {
+	if c != nil {
+		c.budget.mutex.Lock()
+		defer c.budget.mutex.Unlock()
+		c.isClosed = true
+		c.releaseLocked()
+	}
 }

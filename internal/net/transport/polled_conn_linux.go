@@ -254,7 +254,7 @@ func (p *polledConn) receiveInput(scratch []byte) {
 // readInput reads the socket into scratch. It delivers the frames that are due if isDelivering, and copies the others to the
 // inbox. It returns false if the socket has more.
 func (p *polledConn) readInput(scratch []byte, isDelivering bool) (isDrained bool) {
-	p.socket.readBudget = maxReadBytesPerEvent
+	p.socket.readBudget, p.socket.isEmpty = maxReadBytesPerEvent, true
 	readBytes, earlierBytes := 0, len(p.splitter.partial)
 	for p.resumeAt = 0; !p.isAtEnd; {
 		if !p.splitter.reserveInput(p.conn.reader.charge, len(scratch)) {
@@ -279,6 +279,9 @@ func (p *polledConn) readInput(scratch []byte, isDelivering bool) (isDrained boo
 		p.frameTimer = start()
 	}
 	p.hasProgress = p.hasProgress || readBytes > 0 && p.splitter.isInFrame()
+	if p.socket.isEmpty && p.splitter.isInFrame() {
+		p.conn.reader.charge.startInputWait()
+	}
 	return readBytes < maxReadBytesPerEvent/2
 }
 

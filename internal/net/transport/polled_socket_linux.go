@@ -21,7 +21,8 @@ var errWouldBlock net.Error = wouldBlockError{}
 
 // polledSocket is a socket that a Poller watches instead of the runtime. No method blocks.
 type polledSocket struct {
-	readBudget int // the bytes that Read may return until the next event; only the poller uses it
+	readBudget int  // the bytes that Read may return until the next event; only the poller uses it
+	isEmpty    bool // false if the last Read has used up readBudget; likewise
 
 	// readMutex lets a read overlap a write on another thread. Changing descriptor takes both mutexes.
 	readMutex sync.Mutex
@@ -75,6 +76,8 @@ func (s *polledSocket) Read(buffer []byte) (int, error) {
 	s.readMutex.Unlock()
 	if s.readBudget -= count; count < len(buffer) {
 		s.readBudget = 0 // the socket is empty, which saves the call that would say so
+	} else if s.readBudget <= 0 {
+		s.isEmpty = false
 	}
 	if count == 0 && err == nil {
 		return 0, io.EOF

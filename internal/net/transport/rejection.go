@@ -13,7 +13,7 @@ var errFrameTimeout = errors.New("frame timeout")
 func (c *Conn) GuardClient(budget *Budget) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.reader.charge = budget.newCharge(c.err != nil)
+	c.reader.charge = &frameCharge{budget: budget, conn: c, isClosed: c.err != nil}
 	c.newRejection = func(failure *wire.Failure) Message {
 		return &wire.ResponseBatch{Responses: []*wire.Response{{Failure: failure}}}
 	}
@@ -24,6 +24,8 @@ func describeBadFrame(cause error) *wire.Failure {
 	switch {
 	case errors.Is(cause, ErrFrameTooLarge):
 		return wire.NewFailure(wire.Code_CODE_TOO_LARGE, "%v", cause)
+	case errors.Is(cause, errSlowFrameEvicted):
+		return wire.NewFailure(wire.Code_CODE_OVERLOADED, "%v", cause)
 	case errors.Is(cause, ErrCorruptFrame), errors.Is(cause, errFrameTimeout):
 		return wire.NewFailure(wire.Code_CODE_INVALID, "%v", cause)
 	}

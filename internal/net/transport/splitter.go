@@ -67,7 +67,7 @@ func (s *frameSplitter) chooseCapacity(length, needed int) int {
 }
 
 // reserveInput reports whether charge has room for inputBytes more of the current frame.
-func (s *frameSplitter) reserveInput(charge frameCharge, inputBytes int) bool {
+func (s *frameSplitter) reserveInput(charge *frameCharge, inputBytes int) bool {
 	if len(s.partial) < UnchargedBytes {
 		return true
 	}
