@@ -47,3 +47,8 @@ keeps that position in its record. The simulator used to leave a replay's reads 
 | peak MiB | 1,076, 1,075, 1,076 | 833, 798, 799 |
 | 18 s after a checkpoint: seconds | 1.43, 1.34, 1.50 | 1.61, 1.49, 1.62 |
 | loads of bases, in thousands | 111, 111, 111 | 150, 147, 147 |
+
+## A failed seed
+
+One of 10,000 new seeds (506312) ended with a missing batch in the write-ahead log. The cause was in the simulator. A replay now writes to the store, and when that write failed, the simulated crash
+left it undecided. The next start saw the checkpoint and reused the log, and a later crash undid the checkpoint. An interrupted recovery now crashes the store, as every other end of a process does.

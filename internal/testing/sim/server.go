@@ -91,6 +91,9 @@ func (s *simulation) restartServer(v *server) {
 		v.disk.failures = failureInjector{isArmed: true, remainingOperations: s.random.IntN(8)}
 	}
 	if s.startProcess(v, v.disk) == nil {
+		if len(v.disk.store.fallbacks) > 0 { // a write of the replay has failed
+			v.disk.store.crash(s.random)
+		}
 		v.disk.files.cutPower(s.random)
 		s.runAfter(time.Millisecond, func() { s.restartServer(v) })
 	}
