@@ -145,6 +145,10 @@ A busy machine can cause an election at any time, and `TestSecuredCluster/monito
 `TestExportOfIntactShards` took the lost shards from a status in which a survivor, probably elected between the two kills, still led two of them. It now takes them from the layout, and requires the status to agree.
 `TestCommitInvolvesOnlyItsCoordinatorAndReplicas` failed once because its client left a late session server. The client now knows only that server.
 
+It failed once more on four busy cores, with a second commit by s1. The controller commits a layout when a server has been silent for about 3 s, or when it moves leaderships off an unfit one. That run's layout was
+not recorded, and 120 transactions on busy cores changed none. But pausing one server for 2.5 s gave the same counters, and a pause of 3.5 s failed the test. It now reads the stored layout before and after each
+transaction, and repeats a transaction during which that has changed. Its assertions are the same. With that pause it passed three of three runs, and it still fails if any other commit intervenes.
+
 ## The controller's sockets
 
 `TestOverloadServerDiesWithManyTransactionsInFlight/few_clients` exceeded its limit of 18 more sockets in 3 of 80 runs on busy cores. It kills the controller, whose successor

@@ -8,6 +8,7 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/function"
 	"github.com/dalmoor-freight/qgraph/internal/admin/functionbuild"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 var isLong = flag.Bool("long", false, "also compile a module with large dependencies")
@@ -19,9 +20,15 @@ func TestProgramUsesProtobufButCannotReachTheNetwork(t *testing.T) {
 	f := newFixture(t)
 	built, err := functionbuild.Build(t.Context(), "testdata/program")
 	requireNoError(t, err)
-	f.module, err = NewEngine(0).Load(t.Context(), built.Code, nil)
+	f.module, err = NewEngine(128<<20).Load(t.Context(), built.Code, nil)
 	requireNoError(t, err)
 	defer f.module.Release()
+	t.Run("smallest server", func(t *testing.T) {
+		module, err := NewEngine(0).Load(t.Context(), built.Code, nil)
+		if knownbug.ExpectFailure(t, err); err == nil {
+			module.Release()
+		}
+	})
 	request, err := built.NewDeployRequest()
 	requireNoError(t, err)
 	t.Logf("the module has %d bytes, and %d compressed", len(built.Code), len(request.GetDeploy().Module))

@@ -91,7 +91,7 @@ func (l *transferLoad) checkResponse(request *wire.Request, response *wire.Respo
 			isHidden := slices.ContainsFunc(l.hiddenReads, func(hidden *wire.Read) bool { return wire.Equal(hidden, read) })
 			isReplaced := slices.Contains(response.Refresh.GetRemovedKeys(), read.Key) ||
 				slices.ContainsFunc(response.Items, func(item *wire.Item) bool { return item.Key == read.Key && item.Counter == "" })
-			if isHidden && response.Failure == nil && !isReplaced {
+			if isHidden && response.Failure == nil && (response.Refresh == nil || !isReplaced) {
 				l.failf("%v has confirmed the hidden state %v", request, read)
 			}
 		}
