@@ -57,12 +57,12 @@ A verdict "by reading" had no run.
 
 ## Tests that CI skips
 
-Each ran once, on a busy machine. They take too long for CI.
+Each ran on a busy machine, once unless its row says otherwise. They take too long for CI.
 
 | test | result |
 |---|---|
 | `TestThrottledServerCatchesUpWithinItsMemory`, `TestGrowthUnderLoadFinishes`, `TestRulesHoldForAllCombinations` | They pass. |
-| `TestChaosCommandCatchesPlantedBugs` | CHAOSRESULT |
+| `TestChaosCommandCatchesPlantedBugs` | It caught four of its five bugs. It missed `read_ignores_prepared_write`, and caught that in a second run, so it is not reliable on four cores. |
 | `TestProgramUsesProtobufButCannotReachTheNetwork` | **It failed,** and passes at b69ded6. Its package, with protobuf and `net/http`, now just exceeds the 16 MiB of the smallest server; the cause is not traced. That load is **open,** as the subtest `smallest server`. The other checks pass with 32 MiB. |
 | `TestOverloadAtThreeTimesCapacityKeepsGoodput` | **It fails.** It keeps 90% of the capacity, but its refusals have a p99 of 3.9 s, and of 10.4 ms in the second half, against 10. That resembles the open bug of [slow first refusals](slow-first-refusals.md). |
 
