@@ -79,3 +79,4 @@ Each ran on a busy machine, once unless its row says otherwise. They take too lo
 | The tests of range rights on busy objects, blind writes, isolation, stale hints, small pages and pending attempts | The same limits. Each fails at 68fca399. |
 | The tests of a hung disk and of refusals to wait for a leader | Only their markers are gone. |
 | `TestWorkerPoolRecoversFromALastingOverloadByDefault`, `TestImportSurvivesOnlyALosslessPromotion`, the gateway's and the deferred reads' tests | As strict, by reading. They gained cases, or follow new constructors. |
+| `TestFullWatchBudgetAdmitsOneLargeLoadAndSmallOnes`, `TestWaitForMemoryEndsAsOverloaded` | Their large reads have 2 MiB instead of 1, which is now a smaller size class. Both fail if any number of calls may exceed the budget. |
