@@ -40,6 +40,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [Independent tests of the fixes since 65449ab](independent-tests-of-cluster-version-4.md)
 - [The peak when a tenth of the machines are slow](peak-with-slow-machines.md)
 - [Independent tests of the speed changes](independent-tests-of-the-speed-changes.md)
+- [One probe stalled for 11.7 s on 120 machines (open)](unexplained-stall.md)
 
 ## Commit path
 
@@ -196,6 +197,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [An overload of a slow function was never refused](slow-function-is-never-refused.md)
 - [Calls are admitted by their own effect on the server](call-admission.md)
 - [The sequencer kept borrowed keys, and a batch could be 15 times its limit](call-batches-kept-too-much.md)
+- [A call on a paused server can fail as too large (open)](paused-call-is-too-large.md)
 
 ## Watches and live queries
 
@@ -263,6 +265,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [`Wait` slept for a minute after its index was replaced](wait-missed-a-replaced-index.md)
 - [A write of very many index entries never committed](write-of-many-entries-never-commits.md)
 - [A condition without a Cherokee letter could depend on its case](condition-that-orders-cherokee.md)
+- [The list shows a suspension before shards enforce it (open)](suspension-is-listed-early.md)
 
 ## Change feed
 
@@ -366,6 +369,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [The bucket's region was not learned from a refusal](s3-region-was-not-learned.md)
 - [A restore or promotion dropped an unfinished replacement of an index](unfinished-replacement-was-dropped.md)
 - [A standby's waiting backup exited when its servers restarted](waiting-backup-exited-at-a-restart.md)
+- [A starting backup can exceed a small `--memory` (open)](starting-backup-exceeds-a-small-memory-limit.md)
 
 ## Standby and promotion
 
@@ -410,6 +414,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [Three values that still meant something else](values-that-meant-something-else.md)
 - [One row that a schema refused ended an import](import-ended-at-a-refused-row.md)
 - [The import stored a field `exists` that the manual said deletes](import-stored-the-exists-field.md)
+- [Small bugs of imports, revocations and upgrades (open)](open-bugs-of-imports-and-upgrades.md)
 
 ## Failure detection and failover
 
