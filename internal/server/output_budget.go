@@ -11,7 +11,8 @@ import (
 const maxOutputStall = 10 * time.Second
 
 // outputBudget shares memoryShares.outputBytes among the clients. Backlogs may fill half of it, and the limits of each client
-// shrink with the free part of that half. The other half is for the first result of each client without a backlog.
+// shrink with the free part of that half. A client without a backlog gets a result even beyond the limit, since it would otherwise
+// wait for the slowest links (journal/slow-clients-blocked-others.md).
 type outputBudget struct {
 	transport.OutputAccount
 	limitBytes int
@@ -42,7 +43,7 @@ type outputProgress struct {
 	observedAt time.Time // zero without a backlog
 }
 
-// evictStalledClients runs on the event loop when a result is deferred because the outputBudget is full.
+// evictStalledClients runs on the event loop when a large result finds the outputBudget full.
 func (b *outputBudget) evictStalledClients(i *instance) {
 	now := time.Now()
 	if now.Sub(b.checkedAt) < time.Second {

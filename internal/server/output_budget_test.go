@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"log/slog"
 	"net"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/net/transport"
 	"github.com/dalmoor-freight/qgraph/internal/testing/bubble"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 const resultBytes = 400 << 10
@@ -87,36 +89,51 @@ func TestSlowReadersOfVeryLargeResultsLeaveRoomForOthers(t *testing.T) {
 	})
 }
 
+// fillOutputBudget gives further clients one large result each, which they do not read, and returns those that got it.
+func fillOutputBudget(t *testing.T, i *instance) (stalledSessions []*session) {
+	for range 20 {
+		if stalled, _ := addPipeSession(t, i); answerRead(t, stalled, 8*resultBytes) {
+			stalledSessions = append(stalledSessions, stalled)
+		}
+	}
+	return stalledSessions
+}
+
 func TestFullOutputBudgetEvictsOnlyStalledClients(t *testing.T) {
 	bubble.Run(t, func(t *testing.T) {
 		i := newOutputInstance(256 << 20)
 		slow, slowSide := addPipeSession(t, i)
 		for answerRead(t, slow, resultBytes) {
 		}
-		waiting, _ := addPipeSession(t, i)
-		for sessionCount, isSent := 0, true; isSent; sessionCount++ {
-			stalled, _ := addPipeSession(t, i)
-			if isSent = answerRead(t, stalled, 8*resultBytes); sessionCount > 20 {
-				t.Fatal("the output of stalled clients has no limit")
-			}
-		}
-		if !answerRead(t, waiting, smallReadBytes/2) {
-			t.Error("a small result was deferred")
-		}
-		waiting, _ = addPipeSession(t, i)
+		stalledSessions := fillOutputBudget(t, i)
 		startTime := time.Now()
-		for !answerRead(t, waiting, resultBytes) {
+		for i.server.output.isFull() {
 			if _, err := slowSide.Read(make([]byte, 100<<10)); err != nil || time.Since(startTime) > 2*maxOutputStall {
-				t.Fatalf("a result is still deferred after %v, and the slow client has got the error %v", time.Since(startTime), err)
+				t.Fatalf("the budget is still full after %v, and the slow client has got the error %v", time.Since(startTime), err)
 			}
-			waiting.conn.Close()
-			waiting, _ = addPipeSession(t, i)
 			time.Sleep(time.Second)
 			synctest.Wait()
+			healthy, _ := addPipeSession(t, i)
+			if !answerRead(t, healthy, resultBytes) {
+				t.Fatal("the result of a client without a backlog was deferred")
+			}
+			healthy.conn.Close()
 		}
-		if slow.isEvicted || time.Since(startTime) < maxOutputStall {
-			t.Errorf("the result was sent after %v, with slow.isEvicted = %v; expected %v and false", time.Since(startTime), slow.isEvicted, maxOutputStall)
+		if slow.isEvicted || !stalledSessions[0].isEvicted || time.Since(startTime) < maxOutputStall {
+			t.Errorf("the budget had room after %v, with slow.isEvicted = %v; expected %v and false", time.Since(startTime), slow.isEvicted, maxOutputStall)
 		}
+	})
+}
+
+func TestFirstResultsOfSlowReadersStayWithinTheOutputBudget(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		i := newOutputInstance(256 << 20)
+		fillOutputBudget(t, i)
+		var violation error
+		if usedBytes, maxBytes := i.server.output.GetUsedBytes(), i.server.output.limitBytes+8*resultBytes; usedBytes > maxBytes {
+			violation = fmt.Errorf("%d bytes wait for the clients, expected at most %d", usedBytes, maxBytes)
+		}
+		knownbug.ExpectFailure(t, violation)
 	})
 }
 

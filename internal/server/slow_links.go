@@ -79,7 +79,6 @@ func (s *session) deferLargeReads(responses []*wire.Response, getQueuedBytes fun
 		}
 		backlogBytes := s.server.output.weighBacklog(queuedBytes)
 		if size > smallReadBytes && s.server.output.isFull() {
-			backlogBytes = maxClientQueueBytes
 			s.server.output.evictStalledClients(s.instance)
 		}
 		switch {
