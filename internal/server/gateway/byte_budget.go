@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
@@ -21,6 +22,7 @@ type byteBudget struct {
 
 	mutex     sync.Mutex
 	usedBytes int
+	slowBytes int // not in usedBytes; see slow_transfer.go
 	classes   [len(sizeClassBounds) + 1]sizeClass
 }
 
@@ -46,8 +48,10 @@ func newByteBudget(limitBytes int, holders string) *byteBudget {
 
 // reservation is one call's part of a byteBudget. One goroutine uses it at a time.
 type reservation struct {
-	budget    *byteBudget
-	byteCount int
+	budget       *byteBudget
+	byteCount    int
+	slowBytes    int           // not in byteCount, but in the arguments of tryGrow, grow, shrink and resize
+	transferTime time.Duration // spent in runTransfer
 	// expectedBytes is its final size, if that is known. It then occupies no intermediate class while it waits.
 	expectedBytes int
 	// classIndex falls only with a release of all bytes. Otherwise each waiter could become exempt, shrink, and stay.
@@ -72,7 +76,7 @@ func (r *reservation) isAdmittedTo(classIndex int) bool {
 
 // tryGrow raises r to at least byteCount, and reports whether it could.
 func (r *reservation) tryGrow(byteCount int) bool {
-	if byteCount <= r.byteCount {
+	if byteCount -= r.slowBytes; byteCount <= r.byteCount {
 		return true
 	}
 	r.budget.mutex.Lock()
@@ -125,7 +129,7 @@ func (r *reservation) setLocked(byteCount, classIndex int) {
 
 // grow is tryGrow that waits for its turn. It returns errFull if ctx ends first.
 func (r *reservation) grow(ctx context.Context, byteCount int) error {
-	if byteCount <= r.byteCount {
+	if byteCount -= r.slowBytes; byteCount <= r.byteCount {
 		return nil
 	}
 	b := r.budget
@@ -161,19 +165,23 @@ func (r *reservation) grow(ctx context.Context, byteCount int) error {
 }
 
 // shrink lowers r to at most byteCount.
-func (r *reservation) shrink(byteCount int) { r.resize(min(byteCount, r.byteCount)) }
+func (r *reservation) shrink(byteCount int) { r.resize(min(byteCount, r.byteCount+r.slowBytes)) }
 
 // resize sets r to byteCount whatever the limit, for bytes that are in memory already.
 func (r *reservation) resize(byteCount int) {
-	if byteCount == r.byteCount {
+	if byteCount == r.byteCount+r.slowBytes {
 		return
 	}
-	b, classIndex := r.budget, 0
-	if byteCount > 0 {
+	if byteCount == 0 {
+		r.transferTime = 0
+	}
+	b, classIndex, slowBytes := r.budget, 0, min(r.slowBytes, byteCount)
+	if byteCount -= slowBytes; byteCount > 0 {
 		classIndex = r.findClassIndex(byteCount)
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	b.slowBytes, r.slowBytes = b.slowBytes+slowBytes-r.slowBytes, slowBytes
 	if r.setLocked(byteCount, classIndex); b.usedBytes <= b.sharedBytes {
 		for i := range b.classes {
 			b.classes[i].exempt = nil

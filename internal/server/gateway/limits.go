@@ -157,8 +157,8 @@ func newChargedBody(request *http.Request, share *charge) chargedBody {
 	return body
 }
 
-func (b chargedBody) Read(buffer []byte) (int, error) {
-	byteCount, err := b.ReadCloser.Read(buffer)
+func (b chargedBody) Read(buffer []byte) (byteCount int, err error) {
+	b.charge.request.runTransfer(func() { byteCount, err = b.ReadCloser.Read(buffer) })
 	if overload := b.charge.waitForRequestBytes(b.ctx, b.deadline, byteCount); overload != nil {
 		return byteCount, convertError(overload)
 	}
@@ -210,7 +210,7 @@ func (a *admission) limitRequests(next http.Handler) http.Handler {
 		_, _ = controller.SetReadDeadline(deadline), controller.SetWriteDeadline(deadline) // fail only if the connection is closed
 		request = request.WithContext(context.WithValue(request.Context(), chargeKey{}, share))
 		request.Body = newChargedBody(request, share)
-		next.ServeHTTP(writer, request)
+		next.ServeHTTP(chargedWriter{writer, &share.reads}, request)
 	})
 }
 

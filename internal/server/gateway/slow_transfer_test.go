@@ -1,0 +1,91 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/testing/bubble"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
+)
+
+// delayedPeer takes delay for each write of a response, and for the end of a request's body.
+type delayedPeer struct {
+	http.ResponseWriter
+	delay time.Duration
+}
+
+func (p delayedPeer) Write(data []byte) (int, error) {
+	time.Sleep(p.delay)
+	return len(data), nil
+}
+
+func (p delayedPeer) Read([]byte) (int, error) {
+	time.Sleep(p.delay)
+	return 0, io.EOF
+}
+
+// runSlowCalls starts calls that take a minute to transfer 18 MiB, and then a fast one. It returns what the slow ones held.
+func runSlowCalls(t *testing.T, limitBytes int, isUpload bool) (slowBytes int) {
+	const callBytes = 18 << 20
+	a, text, response := newAdmission(limitBytes), strings.Repeat("x", callBytes), make([]byte, 1<<20)
+	handler := a.limitRequests(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		ctx, cancel := context.WithTimeout(request.Context(), defaultTimeout)
+		defer cancel()
+		_, err := io.Copy(io.Discard, request.Body)
+		if share := ctx.Value(chargeKey{}).(*charge); !isUpload {
+			err = share.runWithinReadBudget(ctx, func() error { return share.raiseReadBytes(callBytes) })
+			_, _ = writer.Write(response)
+		}
+		if err != nil {
+			t.Errorf("a call with isUpload = %v failed: %v", isUpload, err)
+		}
+	}))
+	var calls sync.WaitGroup
+	for _, delay := range []time.Duration{time.Minute, time.Minute, time.Minute, time.Minute, time.Minute, 0} {
+		peer, body := delayedPeer{httptest.NewRecorder(), delay}, io.Reader(http.NoBody)
+		if isUpload {
+			body = io.MultiReader(strings.NewReader(text), peer)
+		}
+		calls.Go(func() {
+			handler.ServeHTTP(peer, httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", body))
+		})
+		time.Sleep(2 * slowTransferTime)
+	}
+	sumBytes := func() (byteCount int) {
+		for _, budget := range []*byteBudget{a.reads, a.requests} {
+			budget.mutex.Lock()
+			byteCount += budget.usedBytes + budget.slowBytes
+			budget.mutex.Unlock()
+		}
+		return byteCount
+	}
+	slowBytes = sumBytes()
+	if calls.Wait(); sumBytes() != 0 {
+		t.Errorf("%d bytes remain charged, expected 0", sumBytes())
+	}
+	return slowBytes
+}
+
+func TestSlowCallersDoNotBlockLargeCalls(t *testing.T) {
+	for _, isUpload := range []bool{false, true} {
+		bubble.Run(t, func(t *testing.T) { runSlowCalls(t, 16<<20, isUpload) })
+	}
+}
+
+func TestSlowCallersStayWithinTheirShareOfMemory(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		const limitBytes = 16 << 20
+		var violation error
+		if slowBytes := runSlowCalls(t, limitBytes, false); slowBytes > 4*limitBytes {
+			violation = fmt.Errorf("the slow callers hold %d bytes, expected at most 4 times %d", slowBytes, limitBytes)
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
+}
