@@ -40,7 +40,7 @@ That floor let the largest frame pass, and a frame beyond the budget closed its 
 
 The budget is now 16 MiB at that size, and 240 MiB by default. A connection reserves each growth of its buffer first, and is not read while that fails. The one that met the limit first may exceed it, so incomplete frames cannot block each other.
 Frames of up to 2 MiB have a second budget, so that slow uploads of the largest commits do not stop writes of one object. Reserving a frame's whole size from its header was not built: eight bytes would hold 96 MiB.
-`TestIncompleteFramesShareOneBudget` expected the closed connection, and now expects the wait.
+`TestIncompleteFramesShareOneBudget` expected the closed connection, and now expects the wait. [Slow senders](slow-clients-blocked-others.md#frames) got their own queue later.
 
 64 clients with 15 MB, five servers and the clients on four cores of a busy machine, without cgo:
 

@@ -32,7 +32,7 @@ Otherwise it drops them, marks its reads as stale, and runs again. Only the keys
 ## Unsent results
 
 Each client could have 8 MiB. The connections now report their backlogs to one account, and each client's limits shrink with what is free of half of it. The other half is for the first result of each client.
-When that is full too, large results are deferred, and a client that has taken nothing for 10 s is disconnected.
+When that is full too, a client that has taken nothing for 10 s is disconnected. Deferring all large results then [blocked healthy clients](slow-clients-blocked-others.md), and was undone.
 
 The first version counted a whole frame. One slow consumer of a 48 MiB transaction would then have deferred all large reads of a small server, so a connection counts at most 8 MiB.
 `TestSlowReadersShareOneOutputBudget` had 164 MB waiting without the fix.

@@ -10,7 +10,7 @@
 
 **Rejected without a trial:** reloads without a limit. The limit bounds a client's memory, and an HTTP caller that reconnects opens a new watch.
 
-**Limit.** The 64 MiB that an HTTP watch may load are still checked only in a load.
+**Bytes.** The 64 MiB of an HTTP watch had the same flaw. The gateway's watcher now keeps the size of each object, and each frame checks their sum (`TestWatchEndsOnceItGrowsPastItsBytes`).
 
 **Tests.** `TestWatchEndsOnceItGrowsPastTheLimit`, and "a watch ends once it grows past 100,000 objects" in TypeScript.
 

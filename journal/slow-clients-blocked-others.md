@@ -1,0 +1,44 @@
+# Slow clients blocked the others on the shares of memory
+
+**Found by** a model-run test of the [shares of memory](memory-outside-the-budgets.md), before any release had them. Each share was a bound with a queue, and none considered how long a client holds its part.
+Where isolation and the bound conflict, isolation now wins. All numbers are single runs on a busy machine, with a `--memory` of 256 MiB.
+
+| trigger | before | after |
+|---|---|---|
+| One HTTP reader or watcher of 18 MB at 1 Mbit/s, or three paused uploads | Other calls of 40 kB were refused. | at most 30 ms |
+| Three senders of 15 MB at 4 Mbit/s, or 12 to 30 paused within a frame of 1 MB | A healthy client's commits all had unknown outcomes. | no failure, at most 530 ms |
+| 32 fast HTTP watchers of 4 MB | 15 of 146 got no first frame in 10 s. | 0 of 298, at most 2.2 s |
+| Five followers of the feed at 1 Mbit/s, and a transaction of 15 MB | Other reads of 40 kB timed out. | no failure, at most 108 ms |
+
+## HTTP
+
+Calls of over 32 KiB had one queue, and the one that may exceed the limit counted against all others. There are now four size classes, each with a queue and a reserve.
+A caller for which the server has waited 1 s moves its bytes to a separate limit of 256 MiB, which is what 65449ab had for all calls.
+
+- Reserves on top of the limit failed `TestConcurrentReadsWaitForTheirMemory`, with 19 MiB of 17. They are now a part of it, so large HTTP/2 requests are refused at 110 MiB instead of 128 by default.
+- Watches had no queue, and repeated dropped pages after a backoff. They now wait like calls.
+- **Wrong guess: that all loads that hold bytes should come first.** New ones then entered through a smaller class and passed the waiters: 18 of 304 still timed out.
+
+200 concurrent scans peak at 232 MiB, against 237. Tests: `TestSlowReadersDoNotDelaySmallerReads`, `TestStalledUploadsDoNotDelaySmallerRequests`, `TestSlowCallersDoNotBlockLargeCalls` and `TestConcurrentLoadsWaitForTheirMemory`.
+
+## Frames
+
+One frame at a time could exceed the budget, for as long as its sender took. A frame whose sender has kept the server waiting for 1 s now queues separately, so one slow frame and one fast one may exceed it.
+If the fast one turns slow and the budget has no room for it, the next waiter closes its connection. The server's own delays do not count.
+
+- Closing every slow sender while another frame waits was not built: slow senders would evict each other, and none would finish.
+- Spilling to disk was not built: it needs another bound, and writes on the event loop.
+- With 30 paused senders, each still took 1 s to prove slow, and the healthy client timed out. Waiters are now ordered by how long their senders have taken so far, counted from the frame's first byte.
+
+**Cost.** With ten senders of 15 MB at 16 Mbit/s, the healthy client's commits of 3 MB took up to 4.3 s instead of failing, and the peak rose from 225 to 333 MiB, before that last change. The slow senders finished 2 commits in 48 s either way, against 17 with the former budget of 128 MiB and a peak of 293.
+Tests: `TestSlowFramesDoNotDelayFastOnes` and `TestPausedFrameDoesNotBlockAnother`.
+
+## Results
+
+A full output budget deferred every result of over 16 KiB. That is undone for a client without a backlog (`TestFullOutputBudgetEvictsOnlyStalledClients`). 120 slow readers peak at 223 MiB, against 221.
+
+## Still open
+
+- Each slow client can hold one result, whatever their number: `TestFirstResultsOfSlowReadersStayWithinTheOutputBudget`.
+- Slow HTTP callers can exceed a small `--memory`: `TestSlowCallersStayWithinTheirShareOfMemory`. Beyond their 256 MiB, they block calls of their size class.
+- The shares add up. Large HTTP scans, watches, views and commits together reached 327 to 409 MiB, before these changes.
