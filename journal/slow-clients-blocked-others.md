@@ -30,8 +30,17 @@ If the fast one turns slow and the budget has no room for it, the next waiter cl
 - Spilling to disk was not built: it needs another bound, and writes on the event loop.
 - With 30 paused senders, each still took 1 s to prove slow, and the healthy client timed out. Waiters are now ordered by how long their senders have taken so far, counted from the frame's first byte.
 
-**Cost.** With ten senders of 15 MB at 16 Mbit/s, the healthy client's commits of 3 MB took up to 4.3 s instead of failing, and the peak rose from 225 to 333 MiB, before that last change. The slow senders finished 2 commits in 48 s either way, against 17 with the former budget of 128 MiB and a peak of 293.
-Tests: `TestSlowFramesDoNotDelayFastOnes` and `TestPausedFrameDoesNotBlockAnother`.
+- **Wrong guess: that slow senders can take turns.** Ten of 15 MB at 16 Mbit/s finished 2 commits in 48 s, and evictions raised the peak to 395 MiB. Slow frames now have a further quarter of `--memory`, at most 128 MiB.
+
+| those ten senders | their commits | a healthy client's commits of 3 MB | peak MiB |
+|---|--:|---|--:|
+| the former budget of 128 MiB | 17 | 33, and 7 refused | 293 |
+| one queue | 2 | 4 unknown outcomes | 225 |
+| two queues | 2 | 12, in up to 4.5 s | 395 |
+| ... and that quarter | 20 | 29, and 7 refused | 277 |
+
+**Cost.** 40 fast senders of 15 MB peaked at 282 MiB instead of 254, with 21 commits instead of 14.
+Tests: `TestSlowFramesDoNotDelayFastOnes`, `TestSlowFramesWithinTheirLimitArriveConcurrently` and `TestPausedFrameDoesNotBlockAnother`.
 
 ## Results
 

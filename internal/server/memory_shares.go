@@ -4,6 +4,7 @@ package server
 // They are upper bounds that are rarely in use together, and the object cache has whatever is not (runtime.go).
 type memoryShares struct {
 	incomingFrameBytes int // frames of clients that have arrived in part
+	slowFrameBytes     int // more of those, from slow senders; one that waits for long has to send its commit again
 	outputBytes        int // frames that clients have not received yet
 	callBytes          int // each of: the calls in progress with their arguments, and the reads and writes of those that wait
 	callCacheBytes     int // the call worker's cached objects
@@ -15,6 +16,7 @@ type memoryShares struct {
 func divideMemory(memoryBytes int) memoryShares {
 	return memoryShares{
 		incomingFrameBytes: max((memoryBytes-128<<20)/8, 8<<20),
+		slowFrameBytes:     min(memoryBytes/4, 128<<20),
 		outputBytes:        max(memoryBytes/8, maxClientQueueBytes),
 		callBytes:          max(memoryBytes/16, 32<<20),
 		callCacheBytes:     memoryBytes / 64,

@@ -79,7 +79,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	s.audit = audit.NewLog(s.logger.Handler())
 	s.memory = divideMemory(config.MemoryBytes)
 	s.output.limitBytes = s.memory.outputBytes
-	s.metrics.frameBudget.SetLimit(s.memory.incomingFrameBytes)
+	s.metrics.frameBudget.SetLimits(s.memory.incomingFrameBytes, s.memory.slowFrameBytes)
 	// lifetime outlasts ctx by the graceful stop.
 	lifetime, fail := context.WithCancelCause(context.WithoutCancel(ctx))
 	s.fail = fail

@@ -251,11 +251,11 @@ func TestLargeReadsAreSpreadOverIterations(t *testing.T) {
 }
 
 func TestPausedFrameDoesNotBlockAnother(t *testing.T) {
-	const frameBytes = 20 << 20 // the budget is 16 MiB
+	const frameBytes = 66 << 20 // the budget is 16 MiB, and 64 MiB for slow frames
 	servers, addresses := startCluster(t, 1, server.Config{MemoryBytes: 256 << 20})
 	incomplete := append(encodeHeader(frameBytes), make([]byte, frameBytes-1)...)
 	var conns []*transport.Conn
-	for _, expectedBytes := range []string{"2.09", "4.18", "4.18"} {
+	for _, expectedBytes := range []string{"6.917", "1.383", "1.383"} {
 		conn, socket, _ := openSession(t, addresses[0])
 		_, err := socket.Write(incomplete)
 		requireSuccess(t, err)

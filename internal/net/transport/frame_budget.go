@@ -26,9 +26,10 @@ type Budget struct {
 	large, medium frameShare
 }
 
-// SetLimit gives large frames limitBytes, and medium ones half as much. It precedes the first connection.
-func (b *Budget) SetLimit(limitBytes int) {
+// SetLimits gives large frames limitBytes, and slow ones slowBytes more. Medium frames get half of each. It precedes the first connection.
+func (b *Budget) SetLimits(limitBytes, slowBytes int) {
 	b.large.limitBytes, b.medium.limitBytes = limitBytes, limitBytes/2
+	b.large.slowLimitBytes, b.medium.slowLimitBytes = slowBytes, slowBytes/2
 }
 
 // GetUsedBytes returns the memory that is charged now.
@@ -41,17 +42,26 @@ func (b *Budget) GetUsedBytes() int {
 // frameShare is the part of a Budget for one range of sizes.
 type frameShare struct {
 	limitBytes, usedBytes int // a limit of 0 is none
+	slowLimitBytes        int // for slowQueue, without its first frame
 	// The queues have the frames that have met the limit. The first of each may exceed it, so that the largest frame
 	// passes, incomplete ones cannot block each other, and slow ones do not block the others.
 	fastQueue, slowQueue []*frameCharge
 }
 
-// getLimitedBytes omits the first slow frame.
+// getLimitedBytes omits the first slow frame, and up to slowLimitBytes of the others.
 func (s *frameShare) getLimitedBytes() int {
 	if len(s.slowQueue) > 0 {
-		return s.usedBytes - s.slowQueue[0].byteCount
+		return s.usedBytes - s.slowQueue[0].byteCount - min(s.sumSlowBytes(), s.slowLimitBytes)
 	}
 	return s.usedBytes
+}
+
+// sumSlowBytes omits the first frame of slowQueue, which must exist.
+func (s *frameShare) sumSlowBytes() (byteCount int) {
+	for _, c := range s.slowQueue[1:] {
+		byteCount += c.byteCount
+	}
+	return byteCount
 }
 
 // canGrow adds c to a queue if the limit has no room for increaseBytes.
@@ -74,12 +84,15 @@ func (s *frameShare) canGrow(c *frameCharge, increaseBytes int) bool {
 	if !isSlow && s.fastQueue[0].isSlow() {
 		s.fastQueue[0].evict()
 	}
-	return (*queue)[0] == c
+	return (*queue)[0] == c || isSlow && s.sumSlowBytes()+increaseBytes <= s.slowLimitBytes
 }
 
 // demoteSlowFrames moves slow frames from the start of fastQueue to slowQueue, while that keeps the share's bound.
 func (s *frameShare) demoteSlowFrames() {
-	for len(s.fastQueue) > 0 && s.fastQueue[0].isSlow() && (len(s.slowQueue) == 0 || s.getLimitedBytes() <= s.limitBytes) {
+	for len(s.fastQueue) > 0 && s.fastQueue[0].isSlow() {
+		if len(s.slowQueue) > 0 && s.getLimitedBytes() > s.limitBytes && s.sumSlowBytes()+s.fastQueue[0].byteCount > s.slowLimitBytes {
+			return
+		}
 		s.fastQueue[0].moveToQueue(&s.slowQueue)
 	}
 }

@@ -45,7 +45,7 @@ func TestSlowFramesDoNotDelayFastOnes(t *testing.T) {
 	} {
 		bubble.Run(t, func(t *testing.T) {
 			budget, results := new(Budget), make(chan error, test.senderCount)
-			budget.SetLimit(limitBytes)
+			budget.SetLimits(limitBytes, 0)
 			for range test.senderCount {
 				go func() { results <- uploadFrame(t, budget, test.slowBytes, test.bytesPerSecond) }()
 			}
@@ -72,4 +72,21 @@ func TestSlowFramesDoNotDelayFastOnes(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSlowFramesWithinTheirLimitArriveConcurrently(t *testing.T) {
+	const senderCount, valueBytes, bytesPerSecond, maxTime = 6, 8 << 20, 1 << 20, 16 * time.Second
+	bubble.Run(t, func(t *testing.T) {
+		budget, startTime := new(Budget), time.Now()
+		budget.SetLimits(8<<20, senderCount*valueBytes)
+		var uploads sync.WaitGroup
+		for range senderCount {
+			uploads.Go(func() {
+				if err := uploadFrame(t, budget, valueBytes, bytesPerSecond); err != nil || time.Since(startTime) > maxTime {
+					t.Errorf("a frame returned %v after %v, expected nil within %v", err, time.Since(startTime), maxTime)
+				}
+			})
+		}
+		uploads.Wait()
+	})
 }
