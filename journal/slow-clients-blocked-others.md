@@ -19,7 +19,7 @@ A caller for which the server has waited 1 s moves its bytes to a separate limit
 - Watches had no queue, and repeated dropped pages after a backoff. They now wait like calls.
 - **Wrong guess: that all loads that hold bytes should come first.** New ones then entered through a smaller class and passed the waiters: 18 of 304 still timed out.
 
-200 concurrent scans peak at 232 MiB, against 237. Tests: `TestSlowReadersDoNotDelaySmallerReads`, `TestStalledUploadsDoNotDelaySmallerRequests`, `TestSlowCallersDoNotBlockLargeCalls` and `TestConcurrentLoadsWaitForTheirMemory`.
+Two alternating runs of concurrent scans finished 253 and 261 with peaks of 233 and 226 MiB, against 270 and 276 with 228 and 240. Tests: `TestSlowReadersDoNotDelaySmallerReads`, `TestStalledUploadsDoNotDelaySmallerRequests`, `TestSlowCallersDoNotBlockLargeCalls` and `TestConcurrentLoadsWaitForTheirMemory`.
 
 ## Frames
 
