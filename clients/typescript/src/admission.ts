@@ -3,7 +3,7 @@ import { QGraphError } from "./errors.js";
 import { chooseMaxQueueDelayMs, QueueLimiter } from "./queuedelay.js";
 import type { Request, Response } from "./wire.js";
 
-// This is a port of internal/client/txn/admission.go and admission_default.go, which explain the constants.
+// This is a port of internal/client/txn/admission.go, admission_default.go and admission_slot.go, which explain the constants.
 const initialLimit = 64;
 const unstatedLimit = 1024;
 /** A server may grant more, but refuses a client's requests beyond 4,096 (R4). */
@@ -12,8 +12,11 @@ const sequenceModulus = 1 << 14;
 const limitLifetimeMs = 25;
 const silenceTimeoutMs = 100;
 const settlingMs = 1000;
-/** For this long after a saturation, silence raises the limit only to initialLimit. */
+/** For this long after a saturation, silence raises the limit only to initialLimit, and leases may be extended. */
 const recoveryDurationMs = 10_000;
+const latenciesPerLease = 4;
+const maxLeaseMs = 10_000;
+const latencySampleCount = 16;
 const maxQueueLength = 1 << 16;
 const lastingDelayDivisor = 12;
 const shortQueueDurationMs = 10_000;
@@ -54,7 +57,7 @@ class LastingOverload {
   }
 }
 
-/** The right of one transaction to run. It expires after settlingMs. */
+/** The right of one transaction to run. It expires after settlingMs, unless saturated servers take as long to serve a request. */
 export class Slot {
   #isFinished = false;
 
@@ -93,6 +96,9 @@ export class Admission {
   #limitSetAtMs = performance.now();
   #saturatedUntilMs = 0;
   #startCount = 0;
+  #requestCount = 0;
+  /** Of the requests that were served. A lost shard serves none. */
+  #meanLatencyMs = 0;
 
   /** Servers regulate the rate of background transactions, and grant them no limit. */
   constructor(readonly isBackground: boolean) {}
@@ -155,6 +161,19 @@ export class Admission {
     request.sequence = this.#sequence = (this.#sequence + 1) % sequenceModulus;
   }
 
+  /** Returns the response of call, which has just been sent, and records what the duration of a lease depends on. */
+  async measureCall(call: Promise<Response>): Promise<Response> {
+    const sentAtMs = performance.now();
+    this.#requestCount++;
+    try {
+      const response = await call;
+      if (!response.failure) this.#meanLatencyMs += (performance.now() - sentAtMs - this.#meanLatencyMs) / latencySampleCount;
+      return response;
+    } finally {
+      this.#requestCount--;
+    }
+  }
+
   /** Takes the response to a foreground request with maxQueueDelayMs. */
   obeyLimit({ transactionLimit, isSaturated, failure }: Response, maxQueueDelayMs: number): void {
     const nowMs = performance.now();
@@ -181,11 +200,22 @@ export class Admission {
     if (this.isBackground) this.#setLimit(performance.now(), initialLimit);
   }
 
-  #admitQueued(nowMs: number): void {
+  #wasRecentlySaturated(nowMs: number): boolean {
+    return this.#saturatedUntilMs !== 0 && nowMs < this.#saturatedUntilMs + recoveryDurationMs;
+  }
+
+  /** The leases of as many slots as there are requests in progress may be extended. */
+  #expireLeases(nowMs: number): void {
+    const extendedLeaseMs = this.#wasRecentlySaturated(nowMs) ? Math.min(latenciesPerLease * this.#meanLatencyMs, maxLeaseMs) : 0;
     for (const [slot, startMs] of this.#leases) {
-      if (nowMs - startMs < settlingMs) break;
+      const ageMs = nowMs - startMs;
+      if (ageMs < settlingMs || (ageMs < extendedLeaseMs && this.#leases.size <= this.#requestCount)) return;
       this.#leases.delete(slot);
     }
+  }
+
+  #admitQueued(nowMs: number): void {
+    this.#expireLeases(nowMs);
     for (const waiter of this.#queue) {
       if (this.#leases.size >= this.#limit) return;
       this.#queue.delete(waiter);
@@ -216,7 +246,6 @@ export class Admission {
   #raiseLimitIfSilent(nowMs: number): void {
     const silenceMs = Math.min(nowMs - this.#limitSetAtMs, this.#getOldestWaitMs(nowMs));
     if (silenceMs < silenceTimeoutMs || nowMs < this.#saturatedUntilMs) return;
-    const isRecovering = this.#saturatedUntilMs !== 0 && nowMs < this.#saturatedUntilMs + recoveryDurationMs;
-    this.#setLimit(nowMs, Math.min((this.#limit * 3) >> 1, isRecovering ? Math.max(this.#limit, initialLimit) : maxLimit));
+    this.#setLimit(nowMs, Math.min((this.#limit * 3) >> 1, this.#wasRecentlySaturated(nowMs) ? Math.max(this.#limit, initialLimit) : maxLimit));
   }
 }

@@ -180,7 +180,8 @@ export class Requester {
       // Another server gets only the requests for its hot objects, which their locks limit. Its grant must limit no others.
       const admission = connection === sessionServer ? slot?.admission : undefined;
       admission?.describeDemand(request);
-      const response = await deadline.race(connection.call(request, sessionServer.cache));
+      const call = deadline.race(connection.call(request, sessionServer.cache));
+      const response = await (admission?.measureCall(call) ?? call);
       admission?.obeyLimit(response, request.maxQueueDelayMs);
       return response;
     }

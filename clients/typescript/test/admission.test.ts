@@ -120,3 +120,35 @@ test("silence after a saturation does not start the whole backlog", async (conte
   }
   assert.ok(started.length >= 64 && started.length <= 4 * 64, `${started.length} transactions started in 4 s, expected 64 per second at most`);
 });
+
+for (const { name, fields, sendsRequests, isExtended } of [
+  { name: "a saturated server with slow responses keeps its limit", fields: { isSaturated: true }, sendsRequests: true, isExtended: true },
+  { name: "slots expire although an unsaturated server is slow", fields: {}, sendsRequests: true, isExtended: false },
+  { name: "slots expire while a shard is lost", fields: { isSaturated: true, failure: {} }, sendsRequests: true, isExtended: false },
+  { name: "the slots of slow functions expire", fields: { isSaturated: true }, sendsRequests: false, isExtended: false },
+]) {
+  test(name, async (context) => {
+    const limit = 8;
+    let nowMs = 0;
+    context.mock.method(performance, "now", () => nowMs);
+    const admission = new Admission(false);
+    const response = create(ResponseSchema, { transactionLimit: limit, ...fields });
+    const earlierCalls = Array.from({ length: 32 }, () => admission.measureCall(Promise.resolve(response)));
+    nowMs = 5000;
+    await Promise.all(earlierCalls);
+    admission.obeyLimit(response, 0);
+    const endlessDeadline = { getTimeoutMs: () => 0, sleep: (_: number, setWake: (wake: () => void) => void) => new Promise<void>(setWake) };
+    let startCount = 0;
+    for (let count = 0; count < 100; count++) {
+      void admission.admit(endlessDeadline as unknown as Deadline, undefined).then(() => {
+        startCount++;
+        if (sendsRequests) void admission.measureCall(new Promise(() => {}));
+      });
+    }
+    for (; nowMs < 9000; nowMs += 100) {
+      admission.obeyLimit(response, 0);
+      await new Promise(setImmediate);
+    }
+    assert.equal(startCount, isExtended ? limit : 4 * limit);
+  });
+}

@@ -21,7 +21,7 @@ const (
 	firstLimit = 16
 	// The limit rises if no server has granted one for silenceTimeout.
 	silenceTimeout = 2 * timeouts.Poll
-	// For recoveryDuration after a saturation, it rises only to workcost.InitialLimit like that.
+	// For recoveryDuration after a saturation, it rises only to workcost.InitialLimit like that, and leases may be extended.
 	recoveryDuration      = 2 * timeouts.Backstop
 	maxQueuedTransactions = 1 << 16
 	// Past a burst of refusalBurstCount, refusals return refusalInterval apart. Workers that retry at once would otherwise
@@ -220,15 +220,20 @@ func (a *admission) raiseLimitIfSilentLocked(now time.Duration) {
 	}
 	if now-max(time.Duration(a.limitSetAt.Load()), oldest.Value.(*admissionWaiter).arrivedAt) >= silenceTimeout {
 		limit, maxLimit := a.limit.Load(), int64(maxQueuedTransactions)
-		if a.saturatedUntil != 0 && now < a.saturatedUntil+recoveryDuration {
+		if a.wasRecentlySaturatedLocked(now) {
 			maxLimit = max(limit, workcost.InitialLimit)
 		}
 		a.setLimitLocked(now, min(limit*3/2, maxLimit))
 	}
 }
 
+func (a *admission) wasRecentlySaturatedLocked(now time.Duration) bool {
+	return a.saturatedUntil != 0 && now < a.saturatedUntil+recoveryDuration
+}
+
 func (a *admission) admitQueuedLocked(now time.Duration) {
-	for a.slots.expire(now); a.queue.Len() > 0 && a.slots.count.Load() < a.limit.Load(); {
+	a.slots.expire(now, a.wasRecentlySaturatedLocked(now))
+	for a.queue.Len() > 0 && a.slots.count.Load() < a.limit.Load() {
 		waiter := a.queue.Remove(a.queue.Front()).(*admissionWaiter)
 		a.startCount++
 		a.limiter.RecordStart(now, now-waiter.arrivedAt)

@@ -36,13 +36,26 @@ func (r *admissionRuntime) Call(
 		return r.Runtime.Call(ctx, request, options)
 	}
 	r.describeRequest(request)
-	switch response, sent, err = r.Runtime.Call(ctx, request, options); {
+	switch response, sent, err = r.measureCall(ctx, request, options); {
 	case err == nil && options.Ticket != nil:
 		r.observeResponse(options.Ticket.server, response, request.MaxQueueDelayMs)
 	case err == nil:
 		r.observeResponse(Destination{}, response, request.MaxQueueDelayMs)
 	case errors.Is(err, ErrWindowFull):
 		r.sequence.Add(math.MaxUint32) // the servers would count the request as one to another server
+	}
+	return response, sent, err
+}
+
+// measureCall is Runtime.Call, and records what the duration of a lease depends on.
+func (r *admissionRuntime) measureCall(
+	ctx context.Context, request *wire.Request, options CallOptions,
+) (response *wire.Response, sent bool, err error) {
+	slots, sentAt := &r.admission.slots, r.GetMonotonicTime()
+	slots.requestCount.Add(1)
+	defer slots.requestCount.Add(-1)
+	if response, sent, err = r.Runtime.Call(ctx, request, options); err == nil && response.Failure == nil {
+		slots.recordLatency(r.GetMonotonicTime() - sentAt)
 	}
 	return response, sent, err
 }

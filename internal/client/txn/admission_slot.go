@@ -12,10 +12,24 @@ import (
 // slotID identifies the right of one transaction to run. 0 is none.
 type slotID = uint64
 
+// journal/view-outlasts-the-outage-limit.md explains the constants.
+const (
+	// An extended lease lasts latenciesPerLease times the mean latency, and at most maxLease.
+	latenciesPerLease = 4
+	maxLease          = 2 * timeouts.Backstop
+	// The mean latency is that of about this many responses.
+	latencySampleCount = 16
+)
+
 // slotLeases has the slots of an admission. A slot expires after timeouts.Settling, because its transaction then waits
-// for something other than capacity, such as a lost shard or its own function.
+// for something other than capacity, such as a lost shard or its own function. That is not so if saturated servers take
+// as long to serve a request, so the leases of as many slots as there are requests in progress may be extended.
 type slotLeases struct {
-	count atomic.Int64 // of the held slots; it may be read without the admission's mutex
+	// These are used without the admission's mutex.
+	count        atomic.Int64 // of the held slots
+	requestCount atomic.Int64 // in progress
+	meanLatency  atomic.Int64 // a time.Duration
+
 	// expiries[index] is that of slot baseID+index+1, or 0 once it is released. Those before oldestIndex are all 0.
 	expiries    []time.Duration
 	baseID      slotID
@@ -36,8 +50,21 @@ func (l *slotLeases) release(slot slotID) {
 	}
 }
 
-func (l *slotLeases) expire(now time.Duration) {
+// recordLatency follows a request that was served. A lost shard serves none. A concurrent call may overwrite the sample.
+func (l *slotLeases) recordLatency(latency time.Duration) {
+	mean := l.meanLatency.Load()
+	l.meanLatency.Store(mean + (int64(latency)-mean)/latencySampleCount)
+}
+
+func (l *slotLeases) expire(now time.Duration, mayExtendLeases bool) {
+	var extension time.Duration
+	if mayExtendLeases {
+		extension = min(latenciesPerLease*time.Duration(l.meanLatency.Load()), maxLease) - timeouts.Settling
+	}
 	for ; l.oldestIndex < len(l.expiries) && l.expiries[l.oldestIndex] <= now; l.oldestIndex++ {
+		if expiry := l.expiries[l.oldestIndex]; expiry != 0 && now < expiry+extension && l.count.Load() <= l.requestCount.Load() {
+			break
+		}
 		l.release(l.baseID + slotID(l.oldestIndex) + 1)
 	}
 	if 2*l.oldestIndex > len(l.expiries) {
