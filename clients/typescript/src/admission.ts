@@ -11,6 +11,7 @@ export const maxLimit = 3072;
 const sequenceModulus = 1 << 14;
 const limitLifetimeMs = 25;
 const silenceTimeoutMs = 100;
+const stallMs = 250;
 const settlingMs = 1000;
 /** For this long after a saturation, silence raises the limit only to initialLimit, and leases may be extended. */
 const recoveryDurationMs = 10_000;
@@ -94,6 +95,7 @@ export class Admission {
   #limit = initialLimit;
   #sequence = 0;
   #limitSetAtMs = performance.now();
+  #limitRaisedAtMs = 0;
   #saturatedUntilMs = 0;
   #startCount = 0;
   #requestCount = 0;
@@ -167,21 +169,24 @@ export class Admission {
     this.#requestCount++;
     try {
       const response = await call;
-      if (!response.failure) this.#meanLatencyMs += (performance.now() - sentAtMs - this.#meanLatencyMs) / latencySampleCount;
+      const sampleCount = Math.max(this.#requestCount, latencySampleCount);
+      if (!response.failure) this.#meanLatencyMs += (performance.now() - sentAtMs - this.#meanLatencyMs) / sampleCount;
       return response;
     } finally {
       this.#requestCount--;
     }
   }
 
-  /** Takes the response to a foreground request with maxQueueDelayMs. */
+  /** Takes the response to a foreground request with maxQueueDelayMs. In an overload, the limit doubles at most once per latency. */
   obeyLimit({ transactionLimit, isSaturated, failure }: Response, maxQueueDelayMs: number): void {
     const nowMs = performance.now();
     if (failure?.isSaturated) this.#limiter.recordExpiry(nowMs, maxQueueDelayMs, 0);
     if (isSaturated || failure?.isSaturated) this.#saturatedUntilMs = nowMs + settlingMs;
     const granted = transactionLimit || (failure ? 0 : unstatedLimit);
     if (granted === 0 || (granted > this.#limit && nowMs - this.#limitSetAtMs < limitLifetimeMs)) return;
-    this.#setLimit(nowMs, granted);
+    const mayRaise = granted > this.#limit && nowMs >= this.#limitRaisedAtMs + this.#getOverloadLatencyMs(nowMs);
+    if (mayRaise) this.#limitRaisedAtMs = nowMs;
+    this.#setLimit(nowMs, mayRaise ? granted : Math.min(granted, this.#limit));
     this.#admitQueued(nowMs);
   }
 
@@ -204,9 +209,14 @@ export class Admission {
     return this.#saturatedUntilMs !== 0 && nowMs < this.#saturatedUntilMs + recoveryDurationMs;
   }
 
+  /** Returns the mean latency if it is above what recently saturated servers aim for, and otherwise 0. */
+  #getOverloadLatencyMs(nowMs: number): number {
+    return this.#meanLatencyMs > stallMs && this.#wasRecentlySaturated(nowMs) ? this.#meanLatencyMs : 0;
+  }
+
   /** The leases of as many slots as there are requests in progress may be extended. */
   #expireLeases(nowMs: number): void {
-    const extendedLeaseMs = this.#wasRecentlySaturated(nowMs) ? Math.min(latenciesPerLease * this.#meanLatencyMs, maxLeaseMs) : 0;
+    const extendedLeaseMs = Math.min(latenciesPerLease * this.#getOverloadLatencyMs(nowMs), maxLeaseMs);
     for (const [slot, startMs] of this.#leases) {
       const ageMs = nowMs - startMs;
       if (ageMs < settlingMs || (ageMs < extendedLeaseMs && this.#leases.size <= this.#requestCount)) return;

@@ -152,3 +152,20 @@ for (const { name, fields, sendsRequests, isExtended } of [
     assert.equal(startCount, isExtended ? limit : 4 * limit);
   });
 }
+
+test("after a saturation with slow responses, the limit doubles once per latency", async (context) => {
+  let nowMs = 0;
+  context.mock.method(performance, "now", () => nowMs);
+  const admission = new Admission(false);
+  const response = create(ResponseSchema, { transactionLimit: 8, isSaturated: true });
+  const earlierCalls = Array.from({ length: 32 }, () => admission.measureCall(Promise.resolve(response)));
+  nowMs = 5000;
+  await Promise.all(earlierCalls);
+  admission.obeyLimit(response, 0);
+  for (; nowMs < 5500; nowMs += 25) admission.obeyLimit(create(ResponseSchema, { transactionLimit: 1000 }), 0);
+  const endlessDeadline = { getTimeoutMs: () => 0, sleep: () => new Promise<void>(() => {}) } as unknown as Deadline;
+  let startCount = 0;
+  for (let count = 0; count < 100; count++) void admission.admit(endlessDeadline, undefined).then(() => startCount++);
+  await new Promise(setImmediate);
+  assert.equal(startCount, 16);
+});

@@ -45,6 +45,7 @@ type admission struct {
 	limiter        queuedelay.Limiter
 	overload       lastingOverload
 	saturatedUntil time.Duration
+	limitRaisedAt  time.Duration // by a grant
 	startCount     int // of the waiters
 	nextRefusalAt  time.Duration
 }
@@ -75,7 +76,8 @@ func (a *admission) setLimitLocked(now time.Duration, limit int64) {
 	a.limitSetAt.Store(int64(now))
 }
 
-// obeyLimit takes the limit of a response.
+// obeyLimit takes the limit of a response. Slow servers see the effect of a higher limit late, and the transactions that it
+// has started cannot be recalled. So the limit doubles at most once per latency.
 func (a *admission) obeyLimit(now time.Duration, granted int64, isSaturated bool) {
 	limit, age := a.limit.Load(), now-time.Duration(a.limitSetAt.Load())
 	if granted > limit && age < limitLifetime || granted == limit && age < limitLifetime/2 {
@@ -83,6 +85,11 @@ func (a *admission) obeyLimit(now time.Duration, granted int64, isSaturated bool
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	if granted > limit && now < a.limitRaisedAt+a.getOverloadLatencyLocked(now) {
+		granted = limit
+	} else if granted > limit {
+		a.limitRaisedAt = now
+	}
 	if a.setLimitLocked(now, min(granted, 2*limit)); isSaturated {
 		a.saturatedUntil = now + timeouts.Settling
 	}
@@ -231,8 +238,16 @@ func (a *admission) wasRecentlySaturatedLocked(now time.Duration) bool {
 	return a.saturatedUntil != 0 && now < a.saturatedUntil+recoveryDuration
 }
 
+// getOverloadLatencyLocked returns the mean latency if it is above what recently saturated servers aim for, and otherwise 0.
+func (a *admission) getOverloadLatencyLocked(now time.Duration) time.Duration {
+	if latency := time.Duration(a.slots.meanLatency.Load()); latency > timeouts.Stall && a.wasRecentlySaturatedLocked(now) {
+		return latency
+	}
+	return 0
+}
+
 func (a *admission) admitQueuedLocked(now time.Duration) {
-	a.slots.expire(now, a.wasRecentlySaturatedLocked(now))
+	a.slots.expire(now, a.getOverloadLatencyLocked(now))
 	for a.queue.Len() > 0 && a.slots.count.Load() < a.limit.Load() {
 		waiter := a.queue.Remove(a.queue.Front()).(*admissionWaiter)
 		a.startCount++

@@ -17,7 +17,7 @@ const (
 	// An extended lease lasts latenciesPerLease times the mean latency, and at most maxLease.
 	latenciesPerLease = 4
 	maxLease          = 2 * timeouts.Backstop
-	// The mean latency is that of about this many responses.
+	// The mean latency is that of about as many responses as there are requests in progress, and at least of this many.
 	latencySampleCount = 16
 )
 
@@ -53,14 +53,12 @@ func (l *slotLeases) release(slot slotID) {
 // recordLatency follows a request that was served. A lost shard serves none. A concurrent call may overwrite the sample.
 func (l *slotLeases) recordLatency(latency time.Duration) {
 	mean := l.meanLatency.Load()
-	l.meanLatency.Store(mean + (int64(latency)-mean)/latencySampleCount)
+	l.meanLatency.Store(mean + (int64(latency)-mean)/max(l.requestCount.Load(), latencySampleCount))
 }
 
-func (l *slotLeases) expire(now time.Duration, mayExtendLeases bool) {
-	var extension time.Duration
-	if mayExtendLeases {
-		extension = min(latenciesPerLease*time.Duration(l.meanLatency.Load()), maxLease) - timeouts.Settling
-	}
+// expire takes the result of admission.getOverloadLatencyLocked.
+func (l *slotLeases) expire(now, overloadLatency time.Duration) {
+	extension := min(latenciesPerLease*overloadLatency, maxLease) - timeouts.Settling
 	for ; l.oldestIndex < len(l.expiries) && l.expiries[l.oldestIndex] <= now; l.oldestIndex++ {
 		if expiry := l.expiries[l.oldestIndex]; expiry != 0 && now < expiry+extension && l.count.Load() <= l.requestCount.Load() {
 			break

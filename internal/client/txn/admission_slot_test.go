@@ -87,18 +87,30 @@ func TestSlotsOfTransactionsThatDoNotWaitForCapacityExpire(t *testing.T) {
 
 func TestSlotsOfSlowFunctionsExpireAlthoughASaturatedServerIsSlow(t *testing.T) {
 	var leases slotLeases
-	for range 4 * latencySampleCount {
-		leases.recordLatency(slowLatency)
-	}
 	for range slowServerLimit {
 		leases.acquire(0)
 	}
 	const requestCount = 3
 	leases.requestCount.Store(requestCount)
-	if leases.expire(timeouts.Settling, true); leases.count.Load() != requestCount {
+	if leases.expire(timeouts.Settling, slowLatency); leases.count.Load() != requestCount {
 		t.Errorf("%d slots are held, expected one for each of the %d requests", leases.count.Load(), requestCount)
 	}
-	if leases.expire(maxLease, true); leases.count.Load() != 0 {
+	if leases.expire(maxLease, slowLatency); leases.count.Load() != 0 {
 		t.Errorf("%d slots are held after %v, expected none", leases.count.Load(), maxLease)
+	}
+}
+
+func TestLimitDoublesOncePerLatencyAfterASaturation(t *testing.T) {
+	const highLimit, latency = 1000, timeouts.Settling
+	for isSaturated, expectedLimit := range map[bool]int64{false: highLimit, true: 4 * slowServerLimit} {
+		a := newAdmission(0)
+		a.slots.meanLatency.Store(int64(latency))
+		a.obeyLimit(latency, slowServerLimit, isSaturated)
+		for now := latency + limitLifetime; now < 3*latency; now += limitLifetime {
+			a.obeyLimit(now, highLimit, false)
+		}
+		if limit := a.limit.Load(); limit != expectedLimit {
+			t.Errorf("with isSaturated %t, the limit is %d after twice the latency, expected %d", isSaturated, limit, expectedLimit)
+		}
 	}
 }
