@@ -166,12 +166,17 @@ export class Admission {
   /** Returns the response of call, which has just been sent, and records what the duration of a lease depends on. */
   async measureCall(call: Promise<Response>): Promise<Response> {
     const sentAtMs = performance.now();
+    const response = await this.countRequest(call);
+    const sampleCount = Math.max(this.#leases.size, latencySampleCount);
+    if (!response.failure) this.#meanLatencyMs += (performance.now() - sentAtMs - this.#meanLatencyMs) / sampleCount;
+    return response;
+  }
+
+  /** Counts a request until promise, which is its response or a connection for it, settles. */
+  async countRequest<T>(promise: Promise<T>): Promise<T> {
     this.#requestCount++;
     try {
-      const response = await call;
-      const sampleCount = Math.max(this.#requestCount, latencySampleCount);
-      if (!response.failure) this.#meanLatencyMs += (performance.now() - sentAtMs - this.#meanLatencyMs) / sampleCount;
-      return response;
+      return await promise;
     } finally {
       this.#requestCount--;
     }
@@ -256,6 +261,8 @@ export class Admission {
   #raiseLimitIfSilent(nowMs: number): void {
     const silenceMs = Math.min(nowMs - this.#limitSetAtMs, this.#getOldestWaitMs(nowMs));
     if (silenceMs < silenceTimeoutMs || nowMs < this.#saturatedUntilMs) return;
-    this.#setLimit(nowMs, Math.min((this.#limit * 3) >> 1, this.#wasRecentlySaturated(nowMs) ? Math.max(this.#limit, initialLimit) : maxLimit));
+    // The silence is not the servers' if most of the running transactions have no request.
+    const isRecovering = this.#wasRecentlySaturated(nowMs) && 2 * this.#requestCount >= this.#leases.size;
+    this.#setLimit(nowMs, Math.min((this.#limit * 3) >> 1, isRecovering ? Math.max(this.#limit, initialLimit) : maxLimit));
   }
 }

@@ -135,10 +135,15 @@ export class Requester {
     this.outage = new Outage(router.outageLimitMs, router.downloads);
   }
 
+  #waitForSearch(search: Promise<Connection>): Promise<Connection> {
+    const limitedSearch = this.outage.limitSearch(search);
+    return this.slot?.admission.countRequest(limitedSearch) ?? limitedSearch;
+  }
+
   /** Returns an open connection, within the outage limit. It fails if the client has moved to another cluster. */
   async getSessionServer(): Promise<Connection> {
     const search = this.router.getSessionServer(this.deadline);
-    const sessionServer = await (this.router.isConnected ? search : this.outage.limitSearch(search));
+    const sessionServer = await (this.router.isConnected ? search : this.#waitForSearch(search));
     this.#clusterId ??= sessionServer.welcome.clusterId;
     if (sessionServer.welcome.clusterId !== this.#clusterId) throw newClusterChangedError(this.#clusterId, sessionServer.welcome.clusterId);
     return sessionServer;

@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { create } from "@bufbuild/protobuf";
 import { Admission, type Slot } from "../dist/admission.js";
 import { Deadline } from "../dist/deadline.js";
@@ -105,20 +105,35 @@ test("fewer transactions run than a server accepts requests, whatever it grants"
   assert.ok(runningCount > 2048 && runningCount < 4096, `${runningCount} transactions ran at once`);
 });
 
-test("silence after a saturation does not start the whole backlog", async (context) => {
+/** Returns how many of 1,000 transactions start in 4 s without a response, after a saturation. */
+async function countStartsInSilence(context: TestContext, sendsRequests: boolean): Promise<number> {
   let nowMs = 0;
   context.mock.method(performance, "now", () => nowMs);
   const admission = new Admission(false);
   admission.obeyLimit(create(ResponseSchema, { transactionLimit: 2, isSaturated: true }), 0);
   const wakers: (() => void)[] = [];
   const manualDeadline = { getTimeoutMs: () => 0, sleep: () => new Promise<void>((resolve) => wakers.push(resolve)) } as unknown as Deadline;
-  const started: Slot[] = [];
-  for (let count = 0; count < 1000; count++) void admission.admit(manualDeadline, undefined).then((slot) => started.push(slot));
+  let startCount = 0;
+  for (let count = 0; count < 1000; count++) {
+    void admission.admit(manualDeadline, undefined).then(() => {
+      startCount++;
+      if (sendsRequests) void admission.countRequest(new Promise(() => {}));
+    });
+  }
   for (; nowMs < 4000; nowMs += 100) {
     for (const wake of wakers.splice(0)) wake();
     await new Promise(setImmediate);
   }
-  assert.ok(started.length >= 64 && started.length <= 4 * 64, `${started.length} transactions started in 4 s, expected 64 per second at most`);
+  return startCount;
+}
+
+test("silence after a saturation does not start the whole backlog", async (context) => {
+  const startCount = await countStartsInSilence(context, true);
+  assert.ok(startCount >= 64 && startCount <= 4 * 64, `${startCount} transactions started in 4 s, expected 64 per second at most`);
+});
+
+test("a burst of slow functions starts after a saturation", async (context) => {
+  assert.equal(await countStartsInSilence(context, false), 1000);
 });
 
 for (const { name, fields, sendsRequests, isExtended } of [

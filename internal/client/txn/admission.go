@@ -46,7 +46,7 @@ type admission struct {
 	overload       lastingOverload
 	saturatedUntil time.Duration
 	limitRaisedAt  time.Duration // by a grant
-	startCount     int // of the waiters
+	startCount     int           // of the waiters
 	nextRefusalAt  time.Duration
 }
 
@@ -220,6 +220,7 @@ func (a *admission) waitInQueueLocked(ctx context.Context, runtime Runtime, now,
 
 // raiseLimitIfSilentLocked lets more transactions start if no response has come, because the running ones wait for a
 // failover or for each other. Saturated servers may just be slow, and the backlog of an overload would keep them silent.
+// The silence is not theirs if most of the running transactions have no request.
 func (a *admission) raiseLimitIfSilentLocked(now time.Duration) {
 	oldest := a.queue.Front()
 	if oldest == nil || now < a.saturatedUntil {
@@ -227,7 +228,7 @@ func (a *admission) raiseLimitIfSilentLocked(now time.Duration) {
 	}
 	if now-max(time.Duration(a.limitSetAt.Load()), oldest.Value.(*admissionWaiter).arrivedAt) >= silenceTimeout {
 		limit, maxLimit := a.limit.Load(), int64(maxQueuedTransactions)
-		if a.wasRecentlySaturatedLocked(now) {
+		if a.wasRecentlySaturatedLocked(now) && 2*a.slots.requestCount.Load() >= a.slots.count.Load() {
 			maxLimit = max(limit, workcost.InitialLimit)
 		}
 		a.setLimitLocked(now, min(limit*3/2, maxLimit))

@@ -28,15 +28,20 @@ type admissionRuntime struct {
 func (r *admissionRuntime) Call(
 	ctx context.Context, request *wire.Request, options CallOptions,
 ) (response *wire.Response, sent bool, err error) {
-	switch request.Operation.(type) {
-	case *wire.Request_Resolve, *wire.Request_Watch, *wire.Request_Lock, *wire.Request_Call:
+	if request.IsBackground || request.GetWatch() != nil || request.GetCall() != nil {
 		return r.Runtime.Call(ctx, request, options)
 	}
-	if request.IsBackground {
+	r.admission.slots.requestCount.Add(1)
+	defer r.admission.slots.requestCount.Add(-1)
+	if request.GetResolve() != nil || request.GetLock() != nil {
 		return r.Runtime.Call(ctx, request, options)
 	}
 	r.describeRequest(request)
-	switch response, sent, err = r.measureCall(ctx, request, options); {
+	sentAt := r.GetMonotonicTime()
+	if response, sent, err = r.Runtime.Call(ctx, request, options); err == nil && response.Failure == nil {
+		r.admission.slots.recordLatency(r.GetMonotonicTime() - sentAt)
+	}
+	switch {
 	case err == nil && options.Ticket != nil:
 		r.observeResponse(options.Ticket.server, response, request.MaxQueueDelayMs)
 	case err == nil:
@@ -47,17 +52,11 @@ func (r *admissionRuntime) Call(
 	return response, sent, err
 }
 
-// measureCall is Runtime.Call, and records what the duration of a lease depends on.
-func (r *admissionRuntime) measureCall(
-	ctx context.Context, request *wire.Request, options CallOptions,
-) (response *wire.Response, sent bool, err error) {
-	slots, sentAt := &r.admission.slots, r.GetMonotonicTime()
-	slots.requestCount.Add(1)
-	defer slots.requestCount.Add(-1)
-	if response, sent, err = r.Runtime.Call(ctx, request, options); err == nil && response.Failure == nil {
-		slots.recordLatency(r.GetMonotonicTime() - sentAt)
-	}
-	return response, sent, err
+// GetSessionServer implements Runtime.
+func (r *admissionRuntime) GetSessionServer(ctx context.Context) (*SessionServer, error) {
+	r.admission.slots.requestCount.Add(1)
+	defer r.admission.slots.requestCount.Add(-1)
+	return r.Runtime.GetSessionServer(ctx)
 }
 
 func (r *admissionRuntime) describeRequest(request *wire.Request) {

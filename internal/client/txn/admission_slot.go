@@ -17,7 +17,7 @@ const (
 	// An extended lease lasts latenciesPerLease times the mean latency, and at most maxLease.
 	latenciesPerLease = 4
 	maxLease          = 2 * timeouts.Backstop
-	// The mean latency is that of about as many responses as there are requests in progress, and at least of this many.
+	// The mean latency is that of about as many responses as there are held slots, and at least of this many.
 	latencySampleCount = 16
 )
 
@@ -27,7 +27,7 @@ const (
 type slotLeases struct {
 	// These are used without the admission's mutex.
 	count        atomic.Int64 // of the held slots
-	requestCount atomic.Int64 // in progress
+	requestCount atomic.Int64 // in progress, or waiting for a connection
 	meanLatency  atomic.Int64 // a time.Duration
 
 	// expiries[index] is that of slot baseID+index+1, or 0 once it is released. Those before oldestIndex are all 0.
@@ -53,7 +53,7 @@ func (l *slotLeases) release(slot slotID) {
 // recordLatency follows a request that was served. A lost shard serves none. A concurrent call may overwrite the sample.
 func (l *slotLeases) recordLatency(latency time.Duration) {
 	mean := l.meanLatency.Load()
-	l.meanLatency.Store(mean + (int64(latency)-mean)/max(l.requestCount.Load(), latencySampleCount))
+	l.meanLatency.Store(mean + (int64(latency)-mean)/max(l.count.Load(), latencySampleCount))
 }
 
 // expire takes the result of admission.getOverloadLatencyLocked.

@@ -77,6 +77,17 @@ func (t *Table) updateProbations(elapsed time.Duration) {
 // GetDistance returns the lowest round trip so far to a replication peer in another zone, and 0 for any other server.
 func (t *Table) GetDistance(server uint32) time.Duration { return t.get(server).distance }
 
+// FindLongestRoundTrip returns the round trip to the farthest live replication peer. It is the lowest so far, which load
+// does not raise.
+func (t *Table) FindLongestRoundTrip() (roundTrip time.Duration) {
+	for _, l := range t.active {
+		if l.isReplicationPeer && l.isAlive() {
+			roundTrip = max(roundTrip, l.minRoundTrip)
+		}
+	}
+	return roundTrip
+}
+
 // IsIsolated reports whether this server reaches too few replication peers to be part of any quorum.
 func (t *Table) IsIsolated() bool { return t.isIsolated }
 

@@ -14,6 +14,8 @@ const (
 	// this event loop.
 	targetQueueingDelay = 8 * time.Millisecond
 	maxLatencySample    = 4 * timeouts.Stall
+	// Between distant servers, that latency is roundTripsPerRequest instead, because less load would not lower it.
+	roundTripsPerRequest = 4
 	// Conflicts cost goodput only if their work displaces other work. So their tolerated fraction falls to
 	// busyConflictFraction as the queueing delay reaches busyQueueingDelay.
 	busyConflictFraction = 0.015
@@ -47,6 +49,7 @@ type limiter struct {
 	// queueingDelay is the duration of the event loop's iteration that is in progress at a random time. It is the
 	// lower of the last two windows, so that a single stall does not count.
 	queueingDelay, lastWindowDelay time.Duration
+	roundTrip                      time.Duration // see SetRoundTrip
 
 	// backgroundLimit bounds the cost of the background requests in progress. It keeps the queues short while
 	// there is no foreground work, whose latency would limit their rate.
@@ -92,6 +95,9 @@ func (l *limiter) addStatus(status *wire.NodeStatus) {
 	status.Gauges["queueing_delay_microseconds"] = uint64(l.queueingDelay.Microseconds())
 	status.Gauges["transactions_granted_per_client"] = uint64(l.share)
 }
+
+// SetRoundTrip sets the round trip to the farthest peer, without load.
+func (s *Scheduler) SetRoundTrip(roundTrip time.Duration) { s.limiter.roundTrip = roundTrip }
 
 // CountInput reports that a batch has arrived.
 func (s *Scheduler) CountInput() { s.limiter.inputCount++ }
@@ -177,7 +183,7 @@ func (l *limiter) adjust(now, gateWait, syncLatency time.Duration) {
 	l.queueingDelay, l.lastWindowDelay = min(windowDelay, l.lastWindowDelay), windowDelay
 
 	delay := l.queueingDelay + gateWait/3
-	byLatency := divide(latency, timeouts.Stall+4*syncLatency)
+	byLatency := divide(latency, max(timeouts.Stall, roundTripsPerRequest*l.roundTrip)+4*syncLatency)
 	byDelay := max(divide(delay, targetQueueingDelay), byLatency)
 	utilization := min(divide(delay, busyQueueingDelay), 1)
 	byConflicts := float64(w.conflictCount) / float64(w.commits.count+minDemand/4) * utilization * utilization / busyConflictFraction

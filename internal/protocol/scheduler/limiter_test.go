@@ -37,3 +37,22 @@ func TestLimitsOfManyClientsRiseGraduallyAfterSaturation(t *testing.T) {
 		t.Errorf("the limit has recovered to %d, expected %d", limits[0], workcost.InitialLimit)
 	}
 }
+
+func TestRoundTripsBetweenDistantServersAreNoCongestion(t *testing.T) {
+	const roundTrip, runningCount = 200 * time.Millisecond, 500
+	for latency, isSaturated := range map[time.Duration]bool{2 * roundTrip: false, 5 * roundTrip: true} {
+		s := New()
+		s.SetRoundTrip(roundTrip)
+		client := s.NewClient("", "")
+		for sequence := range uint32(100) {
+			client.RecordRequest(&wire.Request{RunningCount: runningCount, Sequence: sequence}, 0)
+			s.RecordViewRequest(latency)
+			s.RecordCommit(latency, nil)
+			s.Run(time.Duration(sequence)*10*time.Millisecond, 0)
+			s.Tick(0)
+		}
+		if s.limiter.isSaturated != isSaturated {
+			t.Errorf("with requests of %v isSaturated is %t, expected %t", latency, s.limiter.isSaturated, isSaturated)
+		}
+	}
+}
