@@ -43,12 +43,47 @@ Older programs ignore both fields.
 
 In six alternating runs of `qgraph bench overload --groups` on four busy cores, the goodput was 64, 26, 60, 75, 59 and 25% before, and 60, 51, 53, 63, 64 and 38% after. The simulator's overloads gave identical numbers.
 
+## Slots and spikes of the limit
+
+The case still failed in about half of the runs on a busy machine. Typically one read was served after 5 s, and an outage of 4 s followed. Slots expired after 1 s, so a client ran several times its limit.
+That was thought to be the last cause. But the log of requests also showed the median grant alternating between 2 and thousands. The limit doubled every 25 ms, while its effect showed after seconds, and each spike started the backlog.
+
+| option | slowest failure on two cores, s; the case allows 8 |
+|---|---|
+| No change | 13.5, 19.6, 0.8, 11.1, 46.0, 12.4 |
+| For 10 s after a saturation, a lease lasts four times the mean latency of served requests, up to 10 s. | 10.6, 14.9 |
+| Also, the limit doubles at most once per mean latency. | 9.1, 7.4, 6.9 |
+| Both, but only above a mean of 250 ms, so that ordinary overloads do not change. Chosen. | 4.3, 2.7, 3.5, 11.0, 4.3 |
+| No expiry while the servers are saturated | Rejected by argument: a lost shard and slow functions would hold the slots. |
+
+A lost shard serves no request, so it does not raise the mean. Only as many leases are extended as there are requests in progress, so slow functions lose theirs.
+In the last three rows' runs the mean covered 16 responses, then as many as were in progress. It now covers as many as there are slots, so that a lost shard's requests do not slow its fall.
+With all the fixes here, four runs on four cores, at a load average of 145 to 180 on 32, took 6.5, 4.7, 7.0 and 6.7 s.
+
+**Cost.** A latency that neither load nor distance explains still counts as saturation, and clients now obey that limit. In the model of package `txn`, with a timeout of 30 s, 50 bursts of 100 to 20,000 transactions were refused equally, except these:
+
+| added latency, requests per transaction | burst | refused before | after |
+|---|--:|--:|--:|
+| 600 ms, 3 | 1,000; 4,000; 20,000 | 0; 2,944; 18,944 | 332; 3,273; 19,273 |
+| 1.5 s, 1 | 4,000; 20,000 | 1,687; 17,687 | 0; 0 |
+| 1.5 s, 3 | 4,000; 20,000 | 2,338; 18,338 | 2,934; 18,934 |
+
+## Two regressions
+
+A model-run test found both, in the fixes under "Further causes".
+
+| how it showed | cause | fix |
+|---|---|---|
+| Idle servers 70 to 100 ms apart refused 40 to 85% of 1,000 views a second. | A view's latency was compared with 250 ms, whatever the distance. So was a commit's. | The target is at least four round trips to the farthest live replication peer. Each is the lowest so far, because load raises a smoothed one. None is refused now. |
+| For 10 s after a saturation, a quarter of 1,000 transactions with a function of 2 s missed their timeout of 6 s. | Silence raised the limit only to 64, although no request was unanswered. | That cap applies only while the requests, and the waits for a connection, are at least half of the slots. All 1,000 commit, with a median of 2.1 s. |
+
+With one peer over 62 ms away, latency signals congestion later, also for requests that do not need that peer. A round trip that rises after a link's first samples is not recognized as distance.
+
 ## Open
 
-- **Slots expire after 1 s also while the servers are saturated.** With responses of 5 s, a client runs several times its limit, and the excess waits in the servers. A longer lease would let the requests for a lost shard, and slow functions, hold
-  the slots of healthy ones; it was not tried. `TestClientKeepsTheLimitOfASaturatedServerWithSlowResponses` is expected to fail.
-- So the case still fails on a busy machine. With a load average of about 150 on 32 cores, its slowest failures took 8.0, 10.1, 9.4, 8.6 and 6.2 s, where it allows 8.
-  With one of about 55, they took 0.8, 8.2, 7.1 and 7.9 s. Typically one read was served after 5 s, and an outage of 4 s followed.
+- The limit of 4 s excludes the waits in a server's queue, which admission bounds only by feedback. On overcommitted cores the case can still fail: once in five runs on two cores, after 11 s.
+  A saturated server can grant thousands while its responses take seconds; why was not isolated. It does not see the time that requests spend in its sockets.
+- A client learns the latency from responses, so slots still expire after 1 s until the first slow ones arrive. Those of [a server's window](slow-server-limits-all-transactions.md) always do.
 - A request that is lost with its connection counts as an outage for its whole duration, also if it was only queued.
 - Scans, queries and commits neither report nor limit their waits for leaders in this way.
 
@@ -57,3 +92,5 @@ In six alternating runs of `qgraph bench overload --groups` on four busy cores, 
 `TestRefusalsToWaitForALeaderCountAsAnOutage`, `TestWaitForALeaderCountsAlthoughItsRequestSucceeds` and `TestSilenceStartsTheWholeBacklogOnlyWithoutARecentSaturation` in package `txn`,
 `TestShortDownloadDoesNotExcuseTheWaitBeforeIt`, and `leader_waits_test.go` in package `frontend`. TypeScript has `outage.test.ts`, "refusals to wait for a leader count as an outage" and
 "silence after a saturation does not start the whole backlog".
+`admission_slot_test.go` and TypeScript's `admission.test.ts` cover the leases and the doubling. The regressions have `TestDistantServersRefuseNoSteadyLoadOfViews` in the simulator,
+`TestRoundTripsBetweenDistantServersAreNoCongestion`, and the test of silence.
