@@ -74,10 +74,11 @@ A model-run test found both, in the fixes under "Further causes".
 
 | how it showed | cause | fix |
 |---|---|---|
-| Idle servers 70 to 100 ms apart refused 40 to 85% of 1,000 views a second. | A view's latency was compared with 250 ms, whatever the distance. So was a commit's. | The target is at least four round trips to the farthest live replication peer. Each is the lowest so far, because load raises a smoothed one. None is refused now. |
+| Idle servers 70 to 100 ms apart refused 40 to 85% of 1,000 views a second. | A view's latency was compared with 250 ms, whatever the distance. So was a commit's. | The target is at least four round trips to the farthest live replication peer. Load raises a round trip too, so a rise counts only while the demand is low. None is refused now. |
 | For 10 s after a saturation, a quarter of 1,000 transactions with a function of 2 s missed their timeout of 6 s. | Silence raised the limit only to 64, although no request was unanswered. | That cap applies only while the requests, and the waits for a connection, are at least half of the slots. All 1,000 commit, with a median of 2.1 s. |
 
-With one peer over 62 ms away, latency signals congestion later, also for requests that do not need that peer. A round trip that rises after a link's first samples is not recognized as distance.
+With one peer over 62 ms away, latency signals congestion later, also for requests that do not need that peer. A round trip that rises under load is recognized only once the grants have fallen.
+The first fix took the lowest round trip so far. After a change of routes, 82% of the views were then still refused; now none is.
 
 ## Open
 

@@ -139,7 +139,7 @@ func (n *Node) Tick() {
 	n.commits.Advance(false)
 	n.frontend.Advance()
 	n.frontend.Watches.Tick()
-	n.process.Scheduler.SetRoundTrip(n.links.FindLongestRoundTrip())
+	n.process.Scheduler.SetRoundTrips(n.links.FindLongestRoundTrips())
 	n.process.Scheduler.Tick(n.process.RecentSyncLatency)
 	n.feed.Tick()
 	n.tickTransfers()

@@ -49,7 +49,8 @@ type limiter struct {
 	// queueingDelay is the duration of the event loop's iteration that is in progress at a random time. It is the
 	// lower of the last two windows, so that a single stall does not count.
 	queueingDelay, lastWindowDelay time.Duration
-	roundTrip                      time.Duration // see SetRoundTrip
+	roundTrip                      time.Duration // without load; see SetRoundTrips
+	lastDemand                     float64       // of the last window
 
 	// backgroundLimit bounds the cost of the background requests in progress. It keeps the queues short while
 	// there is no foreground work, whose latency would limit their rate.
@@ -96,8 +97,15 @@ func (l *limiter) addStatus(status *wire.NodeStatus) {
 	status.Gauges["transactions_granted_per_client"] = uint64(l.share)
 }
 
-// SetRoundTrip sets the round trip to the farthest peer, without load.
-func (s *Scheduler) SetRoundTrip(roundTrip time.Duration) { s.limiter.roundTrip = roundTrip }
+// SetRoundTrips takes the lowest round trip so far to the farthest peer, and the smoothed one. A rise of the latter counts
+// as distance only at a low demand, because load raises it too.
+func (s *Scheduler) SetRoundTrips(lowest, smoothed time.Duration) {
+	l := &s.limiter
+	if l.lastDemand > highDemand {
+		smoothed = min(smoothed, l.roundTrip)
+	}
+	l.roundTrip = max(lowest, smoothed)
+}
 
 // CountInput reports that a batch has arrived.
 func (s *Scheduler) CountInput() { s.limiter.inputCount++ }
@@ -177,6 +185,7 @@ func (l *limiter) adjust(now, gateWait, syncLatency time.Duration) {
 		return
 	}
 	latency := w.getLatency()
+	l.lastDemand = w.demand
 	l.window = limiterWindow{startedAt: now, endsAt: now + min(max(latency, timeouts.Poll), timeouts.Stall)}
 	meanIteration := w.iterationSum / time.Duration(max(w.iterationCount, 1))
 	windowDelay := min(time.Duration(w.squaredIterationSum/float64(now-w.startedAt)), maxIterationSpread*meanIteration)

@@ -42,13 +42,17 @@ func TestRoundTripsBetweenDistantServersAreNoCongestion(t *testing.T) {
 	const roundTrip, runningCount = 200 * time.Millisecond, 500
 	for latency, isSaturated := range map[time.Duration]bool{2 * roundTrip: false, 5 * roundTrip: true} {
 		s := New()
-		s.SetRoundTrip(roundTrip)
 		client := s.NewClient("", "")
 		for sequence := range uint32(100) {
 			client.RecordRequest(&wire.Request{RunningCount: runningCount, Sequence: sequence}, 0)
 			s.RecordViewRequest(latency)
 			s.RecordCommit(latency, nil)
 			s.Run(time.Duration(sequence)*10*time.Millisecond, 0)
+			smoothed := roundTrip
+			if s.limiter.lastDemand > 0 {
+				smoothed = latency / 2 // load raises it
+			}
+			s.SetRoundTrips(roundTrip, smoothed)
 			s.Tick(0)
 		}
 		if s.limiter.isSaturated != isSaturated {

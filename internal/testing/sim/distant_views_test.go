@@ -12,11 +12,23 @@ import (
 // The servers are idle, and each request takes longer than the latency that means congestion in one data center.
 func TestDistantServersRefuseNoSteadyLoadOfViews(t *testing.T) {
 	t.Parallel()
+	const latency = 100 * time.Millisecond
+	t.Run("from the start", func(t *testing.T) { checkDistantViews(t, latency, 0) })
+	t.Run("after a change of routes", func(t *testing.T) { checkDistantViews(t, time.Millisecond, latency) })
+}
+
+func checkDistantViews(t *testing.T, initialLatency, addedLatency time.Duration) {
 	const viewCount, viewInterval, timeout = 3000, 2 * time.Millisecond, 5 * time.Second
 	s := newQuietSimulation(1, nil, 16)
-	s.config.networkLatency, s.config.sendsDeadlines = 100*time.Millisecond, true
+	s.config.networkLatency, s.config.sendsDeadlines = initialLatency, true
 	defer s.stopTasks()
 	s.startCluster()
+	for from := range s.links {
+		for to := range s.links[from] {
+			s.links[from][to].extraLatency = addedLatency
+		}
+	}
+	s.runFor(timeout)
 	viewer, completedCount := s.addClient(0), 0
 	var firstError error
 	for index := range viewCount {
