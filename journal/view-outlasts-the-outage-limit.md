@@ -79,6 +79,7 @@ A model-run test found both, in the fixes under "Further causes".
 
 With one peer over 62 ms away, latency signals congestion later, also for requests that do not need that peer. A round trip that rises under load is recognized only once the grants have fallen.
 The first fix took the lowest round trip so far. After a change of routes, 82% of the views were then still refused; now none is.
+With the smoothed round trip instead of a recent minimum, the case above failed in two of four runs, perhaps because starved peers seemed distant.
 
 ## Open
 

@@ -45,6 +45,8 @@ type detector struct {
 	sampleSentAt    time.Duration // in the monitor's running time
 	latestRoundTrip time.Duration
 	minRoundTrip    time.Duration // 0 before the first sample
+	// baseRoundTrip follows a shorter sample at once, and a longer one slowly.
+	baseRoundTrip time.Duration
 	distance        time.Duration // see GetDistance
 }
 
@@ -95,6 +97,7 @@ func (t *Table) recordReceipt(l *link, batch *wire.PeerBatch, isReset bool) {
 			t.resamplesUntil = now + timeouts.Stall
 		}
 		l.minRoundTrip = min(cmp.Or(l.minRoundTrip, l.latestRoundTrip), l.latestRoundTrip)
+		l.baseRoundTrip = min(l.latestRoundTrip, l.baseRoundTrip+(min(l.latestRoundTrip, accrual.MaxTimeout)-l.baseRoundTrip)/8)
 		l.accrual.RecordRoundTrip(l.latestRoundTrip)
 		l.roundTrip, l.retransmissionTimeout = l.accrual.GetRoundTrip(), l.accrual.GetRetransmissionTimeout()
 	}

@@ -97,14 +97,14 @@ func (l *limiter) addStatus(status *wire.NodeStatus) {
 	status.Gauges["transactions_granted_per_client"] = uint64(l.share)
 }
 
-// SetRoundTrips takes the lowest round trip so far to the farthest peer, and the smoothed one. A rise of the latter counts
+// SetRoundTrips takes the lowest round trip so far to the farthest peer, and the recent lowest. A rise of the latter counts
 // as distance only at a low demand, because load raises it too.
-func (s *Scheduler) SetRoundTrips(lowest, smoothed time.Duration) {
+func (s *Scheduler) SetRoundTrips(lowest, recent time.Duration) {
 	l := &s.limiter
 	if l.lastDemand > highDemand {
-		smoothed = min(smoothed, l.roundTrip)
+		recent = min(recent, l.roundTrip)
 	}
-	l.roundTrip = max(lowest, smoothed)
+	l.roundTrip = max(lowest, recent)
 }
 
 // CountInput reports that a batch has arrived.

@@ -48,11 +48,11 @@ func TestRoundTripsBetweenDistantServersAreNoCongestion(t *testing.T) {
 			s.RecordViewRequest(latency)
 			s.RecordCommit(latency, nil)
 			s.Run(time.Duration(sequence)*10*time.Millisecond, 0)
-			smoothed := roundTrip
+			recent := roundTrip
 			if s.limiter.lastDemand > 0 {
-				smoothed = latency / 2 // load raises it
+				recent = latency / 2 // load raises it
 			}
-			s.SetRoundTrips(roundTrip, smoothed)
+			s.SetRoundTrips(roundTrip, recent)
 			s.Tick(0)
 		}
 		if s.limiter.isSaturated != isSaturated {
