@@ -57,8 +57,10 @@ That was thought to be the last cause. But the log of requests also showed the m
 | No expiry while the servers are saturated | Rejected by argument: a lost shard and slow functions would hold the slots. |
 
 A lost shard serves no request, so it does not raise the mean. Only as many leases are extended as there are requests in progress, so slow functions lose theirs.
-In the last three rows' runs the mean covered 16 responses, then as many as were in progress. It now covers as many as there are slots, so that a lost shard's requests do not slow its fall.
-With all the fixes here, four runs on four cores, at a load average of 145 to 180 on 32, took 6.5, 4.7, 7.0 and 6.7 s.
+In the second row the mean covered 16 responses, and in the next two as many as were in progress. It now covers as many as there are slots, so that a lost shard's requests do not slow its fall.
+
+On four cores, at a load average of 70 to 180 on 32, the slowest failures took 6.5, 4.7, 7.0 and 6.7 s with the first fix of the regressions below, and 10.3, 5.3, 8.8 and 4.2 s with the last.
+So few runs cannot tell whether that difference is noise.
 
 **Cost.** A latency that neither load nor distance explains still counts as saturation, and clients now obey that limit. In the model of package `txn`, with a timeout of 30 s, 50 bursts of 100 to 20,000 transactions were refused equally, except these:
 
@@ -77,15 +79,18 @@ A model-run test found both, in the fixes under "Further causes".
 | Idle servers 70 to 100 ms apart refused 40 to 85% of 1,000 views a second. | A view's latency was compared with 250 ms, whatever the distance. So was a commit's. | The target is at least four round trips to the farthest live replication peer. Load raises a round trip too, so a rise counts only while the demand is low. None is refused now. |
 | For 10 s after a saturation, a quarter of 1,000 transactions with a function of 2 s missed their timeout of 6 s. | Silence raised the limit only to 64, although no request was unanswered. | That cap applies only while the requests, and the waits for a connection, are at least half of the slots. All 1,000 commit, with a median of 2.1 s. |
 
-With one peer over 62 ms away, latency signals congestion later, also for requests that do not need that peer. A round trip that rises under load is recognized only once the grants have fallen.
+With one peer over 62 ms away, latency signals congestion later, also for requests that do not need that peer.
 The first fix took the lowest round trip so far. After a change of routes, 82% of the views were then still refused; now none is.
-With the smoothed round trip instead of a recent minimum, the case above failed in two of four runs, perhaps because starved peers seemed distant.
+With the smoothed round trip instead of a recent minimum, the case above failed in two of four runs. Starved peers might have seemed distant, but the minimum did no better.
 
 ## Open
 
-- The limit of 4 s excludes the waits in a server's queue, which admission bounds only by feedback. On overcommitted cores the case can still fail: once in five runs on two cores, after 11 s.
+- The limit of 4 s excludes the waits in a server's queue, which admission bounds only by feedback. On overcommitted cores the case still fails in about a third of the runs, after 8 to 11 s.
   A saturated server can grant thousands while its responses take seconds; why was not isolated. It does not see the time that requests spend in its sockets.
 - A client learns the latency from responses, so slots still expire after 1 s until the first slow ones arrive. Those of [a server's window](slow-server-limits-all-transactions.md) always do.
+  `TestClientKeepsTheLimitOfASaturatedServerThatSuddenlySlowsDown` is expected to fail.
+- A round trip that rises under load counts as congestion until the grants have fallen. After a rise to 200 ms, 836 of 18,000 views were refused; none was before views counted as congestion.
+  `TestRoundTripThatRisesUnderLoadIsNoCongestion` is expected to fail.
 - A request that is lost with its connection counts as an outage for its whole duration, also if it was only queued.
 - Scans, queries and commits neither report nor limit their waits for leaders in this way.
 

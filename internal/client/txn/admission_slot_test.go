@@ -2,12 +2,14 @@ package txn
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 const (
@@ -113,4 +115,22 @@ func TestLimitDoublesOncePerLatencyAfterASaturation(t *testing.T) {
 			t.Errorf("with isSaturated %t, the limit is %d after twice the latency, expected %d", isSaturated, limit, expectedLimit)
 		}
 	}
+}
+
+// The client has had one prompt response, so it does not know yet that the others are slow.
+func TestClientKeepsTheLimitOfASaturatedServerThatSuddenlySlowsDown(t *testing.T) {
+	checkRunningCount := func(latency time.Duration) error {
+		count := measurePeakRunningCount(t, slowServer{isSaturated: true}, 1, func(c *modelCluster) {
+			client := &admissionRuntime{Runtime: &slowServer{Runtime: c, latency: latency, isSaturated: true}, admission: c.admission}
+			_, _, _ = client.Call(context.Background(), &wire.Request{}, CallOptions{})
+		})
+		if count > 2*slowServerLimit {
+			return fmt.Errorf("%d transactions of %v ran at once, expected about %d", count, latency, slowServerLimit)
+		}
+		return nil
+	}
+	if err := checkRunningCount(timeouts.Settling / 2); err != nil {
+		t.Fatalf("the control failed: %v", err)
+	}
+	knownbug.ExpectFailure(t, checkRunningCount(slowLatency))
 }

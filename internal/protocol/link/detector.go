@@ -47,7 +47,7 @@ type detector struct {
 	minRoundTrip    time.Duration // 0 before the first sample
 	// baseRoundTrip follows a shorter sample at once, and a longer one slowly.
 	baseRoundTrip time.Duration
-	distance        time.Duration // see GetDistance
+	distance      time.Duration // see GetDistance
 }
 
 func (d *detector) isSilent() bool { return d.level == accrual.Failed }

@@ -1,11 +1,13 @@
 package scheduler
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/base/workcost"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // Long iterations saturate the server for a while. Each client may have a backlog, so no limit may jump afterwards.
@@ -59,4 +61,31 @@ func TestRoundTripsBetweenDistantServersAreNoCongestion(t *testing.T) {
 			t.Errorf("with requests of %v isSaturated is %t, expected %t", latency, s.limiter.isSaturated, isSaturated)
 		}
 	}
+}
+
+func TestRoundTripThatRisesUnderLoadIsNoCongestion(t *testing.T) {
+	const roundTrip, runningCount = 200 * time.Millisecond, 500
+	checkSaturation := func(initialRoundTrip time.Duration) error {
+		s := New()
+		client := s.NewClient("", "")
+		for sequence := range uint32(100) {
+			recent := initialRoundTrip
+			if sequence >= 50 {
+				recent = roundTrip
+			}
+			client.RecordRequest(&wire.Request{RunningCount: runningCount, Sequence: sequence}, 0)
+			s.RecordViewRequest(2 * recent)
+			s.Run(time.Duration(sequence)*10*time.Millisecond, 0)
+			s.SetRoundTrips(initialRoundTrip, recent)
+			s.Tick(0)
+		}
+		if s.limiter.isSaturated {
+			return fmt.Errorf("an idle server is saturated after its round trip has gone from %v to %v", initialRoundTrip, roundTrip)
+		}
+		return nil
+	}
+	if err := checkSaturation(roundTrip); err != nil {
+		t.Fatalf("the control failed: %v", err)
+	}
+	knownbug.ExpectFailure(t, checkSaturation(time.Millisecond))
 }
