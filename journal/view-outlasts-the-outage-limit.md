@@ -70,6 +70,8 @@ So few runs cannot tell whether that difference is noise.
 | 1.5 s, 1 | 4,000; 20,000 | 1,687; 17,687 | 0; 0 |
 | 1.5 s, 3 | 4,000; 20,000 | 2,338; 18,338 | 2,934; 18,934 |
 
+In alternating runs of `qgraph bench regional --fleet tiny` on four busy cores, the rate was 4,450, 2,968 and 2,915 a second before, and 3,272, 2,906 and 5,299 after. The noise hides any difference.
+
 ## Two regressions
 
 A model-run test found both, in the fixes under "Further causes".
