@@ -1,4 +1,4 @@
-# A view failed as unavailable long after the outage limit
+# A view fails as unavailable long after the outage limit (partly open)
 
 **Partly open.** A model-run test found it.
 
@@ -92,7 +92,7 @@ With the smoothed round trip instead of a recent minimum, the case above failed 
 - A client learns the latency from responses, so slots still expire after 1 s until the first slow ones arrive. Those of [a server's window](slow-server-limits-all-transactions.md) always do.
   `TestClientKeepsTheLimitOfASaturatedServerThatSuddenlySlowsDown` is expected to fail.
 - A round trip that rises under load counts as congestion until the grants have fallen. After a rise to 200 ms, 836 of 18,000 views were refused; none was before views counted as congestion.
-  `TestRoundTripThatRisesUnderLoadIsNoCongestion` is expected to fail.
+  `TestRoundTripThatRisesUnderLoadIsNoCongestion` is expected to fail. The change stays, because the old bug was worse: 82,658 of 90,000 views failed in one run on starved servers.
 - A request that is lost with its connection counts as an outage for its whole duration, also if it was only queued.
 - Scans, queries and commits neither report nor limit their waits for leaders in this way.
 
