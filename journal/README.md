@@ -168,7 +168,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [The first requests of an overload are refused only at their deadline](warm-up-admits-a-backlog.md)
 - [Large commits for a lost shard got healthy shards refused](parked-commits-fill-the-byte-budget.md)
 - [One slow server limited a client's transactions on all servers](slow-server-limits-all-transactions.md)
-- [A view failed as unavailable long after the outage limit](view-outlasts-the-outage-limit.md)
+- [A view fails as unavailable long after the outage limit (partly open)](view-outlasts-the-outage-limit.md)
 - [One server's death under 20,000 watchers failed writes](dial-storm-after-a-server-dies.md)
 - [Waits that one commit woke failed as overloaded](woken-waits-failed-as-overloaded.md)
 
@@ -506,6 +506,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [A replay took up to 20 times `--memory`](replay-exceeded-the-memory-limit.md)
 - [Unchosen entries and snapshots had limits that ignored `--memory`](unchosen-entries-and-snapshots-ignored-memory.md)
 - [A leader's subscriptions have no bound on memory (open)](subscriptions-of-a-leader-have-no-bound.md)
+- [Slow clients blocked the others on the shares of memory](slow-clients-blocked-others.md)
 
 ## Upgrades and formats
 
@@ -678,3 +679,4 @@ Each file records one decision or one bug: the problem, the options with their n
 - [A slow transaction allocated more than a fast one](timers-allocate-during-slow-transactions.md)
 - [A violated invariant that was the benchmark's own](transfer-to-the-same-truck.md)
 - [Assertions on wall-clock latency](wall-clock-assertions.md)
+- [The tests that 65449ab eased, deleted or never ran](eased-tests-of-the-release.md)

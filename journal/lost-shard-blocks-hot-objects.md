@@ -85,3 +85,5 @@ and 5,144, 6,253 and 6,424 after them, in alternating runs of 5 s.
 
 The simulator's `TestFailedMovesToALostShardDoNotBlockAHotObject`, `TestUpdatesOfAHotObjectFailFastBehindAPendingAttempt`, `TestPendingAttemptDoesNotBlockAnotherHotObject`,
 `TestHotObjectsKeepTheirRateWhileAnotherShardHasNoMajority`, `TestOutageThatNoTransactionMeetsRefusesNoLock` and `TestEveryRefusalReleasesItsAdvisoryLock`. The last ends a locked run in 15 ways, with and without a range right, and allows no lock to expire.
+
+A new leader now retains all inherited records, so the planted bug `call_record_not_retained` had no effect any more, and 12 minutes of seeds did not catch it. It now omits the wait for a call's acknowledgement, and is caught.

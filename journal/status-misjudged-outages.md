@@ -21,3 +21,6 @@ The search for parts at first lacked that rule, and a model-run test saw a split
 **Tests.** The four tests named `TestStatus...` in the simulator's `status_summary_test.go`. The one for recoveries checks a report every 0.5 ms.
 
 **Cost.** One more gauge in a status. With 120 servers and 1,024 shards, the search for parts takes 0.4 ms, and 1.4 ms in a split; with 1,000 servers, up to 30 ms.
+
+**A changed test.** `TestExportOfIntactShards` waited until `status` called its shards unavailable, which had meant that they had no leader. That is now reported earlier, so one CI run exported five shards from their last leaders.
+The test also waits until those have stepped down, with the same assertions.

@@ -57,7 +57,11 @@ func TestExportOfIntactShards(t *testing.T) {
 			}
 		}
 		slices.Sort(reported)
-		return slices.Equal(reported, lostShards) && len(lostShards) == report.Shards.Unavailable
+		leaderCount := 0 // a shard is unavailable already while its leader lacks a quorum
+		for _, server := range report.Servers {
+			leaderCount += server.LeaderCount
+		}
+		return slices.Equal(reported, lostShards) && len(lostShards) == report.Shards.Unavailable && leaderCount == shardCount-len(lostShards)
 	})
 	for _, shard := range lostShards {
 		linesByShard[shard] = nil

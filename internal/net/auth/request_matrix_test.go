@@ -60,7 +60,8 @@ func TestEveryOperationAgainstEveryRight(t *testing.T) {
 		name := string(field.Name())
 		switch rule, found := rules[name]; {
 		case name == "id", name == "client_time": // need no right; the server bounds client_time
-		case name == "running_count", name == "sequence", name == "is_background", name == "timeout_ms", name == "max_queue_delay_ms": // only for scheduling
+		case name == "running_count", name == "sequence", name == "is_background", name == "timeout_ms", name == "max_queue_delay_ms",
+			name == "leader_timeout_ms": // only for scheduling
 		case field.ContainingOneof() == nil || field.ContainingOneof().Name() != "operation":
 			t.Errorf("Request.%s is outside the oneof operation, so no right covers it", name)
 		case !found:

@@ -125,7 +125,7 @@ var Bugs = []Bug{
 	{"call_ignores_floor", "protocol/participant/calls.go", " || id.Time <= p.log.garbageCollector.loggedLowWatermark", ""},
 	{"resolve_ignores_call_vote", "protocol/participant/calls.go", "vl.callVotes.set(call.GetAttemptID(), v)", ""},
 	{"call_record_omits_result", "protocol/participant/calls.go", ", CallResult: call.Result", ""},
-	{"call_record_not_retained", "protocol/participant/calls.go", "IsRetaining: true", "IsRetaining: false"},
+	{"call_record_not_retained", "protocol/participant/calls.go", "vl.garbageCollector.awaitAcknowledgement(call.GetAttemptID())", ""},
 	{"call_in_doubt_is_retried", "server/callworker/call.go", "case isPending || ", "case isPending && false || "},
 	{"call_batch_in_doubt_is_retried", "server/callworker/call.go", " || errors.Is(err, errInDoubt)", ""},
 	{"call_batch_ignores_missed_write", "protocol/sequencer/overlay.go", "\tswitch isProvisional := ", `
