@@ -51,3 +51,7 @@ A full output budget deferred every result of over 16 KiB. That is undone for a 
 - Each slow client can hold one result, whatever their number: `TestFirstResultsOfSlowReadersStayWithinTheOutputBudget`.
 - Slow HTTP callers can exceed a small `--memory`: `TestSlowCallersStayWithinTheirShareOfMemory`. Beyond their 256 MiB, they block calls of their size class.
 - The shares add up. Large HTTP scans, watches, views and commits together reached 327 to 409 MiB, before these changes.
+- Many slow HTTP or gRPC readers delay healthy large reads, also below those 256 MiB: `TestManySlowReadersDoNotDelayALargeRead`. A model-run test found this regression.
+  Each holds its reservation for 1 s before it counts as slow, about two fit at once, and a class's queue is FIFO, so each adds 0.5 s.
+  Beside 20 readers of 10 MB at 16 Mbit/s, a scan of 3 MB took 9 s, and beside 24 it was refused. With the default 2 GiB it took up to 1.7 s. Reads of 1 MB are unaffected.
+  At 68fca399 it took 0.1 s. The change stays, because that server reached twice its `--memory`: 524 to 597 MiB, against 238 now.

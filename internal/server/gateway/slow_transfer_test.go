@@ -89,3 +89,42 @@ func TestSlowCallersStayWithinTheirShareOfMemory(t *testing.T) {
 		knownbug.ExpectFailure(t, violation)
 	})
 }
+
+// measureFastReadLatency starts 20 reads of 10 MiB, whose responses each take transferTime, and then times a fast one of 3 MiB.
+func measureFastReadLatency(t *testing.T, transferTime time.Duration) time.Duration {
+	a, response := newAdmission(16<<20), make([]byte, 1<<20)
+	serveRead := func(byteCount int, delay time.Duration) {
+		a.limitRequests(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			ctx, cancel := context.WithTimeout(request.Context(), time.Minute)
+			defer cancel()
+			share := ctx.Value(chargeKey{}).(*charge)
+			if err := share.runWithinReadBudget(ctx, func() error { return share.raiseReadBytes(byteCount) }); err != nil {
+				t.Errorf("a read of %d bytes failed: %v", byteCount, err)
+			}
+			_, _ = writer.Write(response)
+		})).ServeHTTP(delayedPeer{httptest.NewRecorder(), delay}, httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", http.NoBody))
+	}
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for range 20 {
+		calls.Go(func() { serveRead(10<<20, transferTime) })
+		time.Sleep(time.Millisecond)
+	}
+	startTime := time.Now()
+	serveRead(3<<20, 0)
+	return time.Since(startTime)
+}
+
+func TestManySlowReadersDoNotDelayALargeRead(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		const maxLatency = 2 * slowTransferTime
+		if latency := measureFastReadLatency(t, 50*time.Millisecond); latency > maxLatency {
+			t.Fatalf("beside fast readers, a read took %v, expected at most %v", latency, maxLatency)
+		}
+		var violation error
+		if latency := measureFastReadLatency(t, 5*time.Second); latency > maxLatency {
+			violation = fmt.Errorf("beside slow readers, a read took %v, expected at most %v", latency, maxLatency)
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
+}
