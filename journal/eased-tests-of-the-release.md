@@ -79,4 +79,11 @@ Each ran on a busy machine, once unless its row says otherwise. They take too lo
 | The tests of range rights on busy objects, blind writes, isolation, stale hints, small pages and pending attempts | The same limits. Each fails at 68fca399. |
 | The tests of a hung disk and of refusals to wait for a leader | Only their markers are gone. |
 | `TestWorkerPoolRecoversFromALastingOverloadByDefault`, `TestImportSurvivesOnlyALosslessPromotion`, the gateway's and the deferred reads' tests | As strict, by reading. They gained cases, or follow new constructors. |
-| `TestFullWatchBudgetAdmitsOneLargeLoadAndSmallOnes`, `TestWaitForMemoryEndsAsOverloaded` | Their large reads have 2 MiB instead of 1, which is now a smaller size class. Both fail if any number of calls may exceed the budget. |
+| `TestFullWatchBudgetAdmitsOneLargeLoadAndSmallOnes`, `TestWaitForMemoryEndsAsOverloaded` | Their large reads have 2 MiB instead of 1, which is now a smaller size class. Both fail if any number of calls may exceed the budget, and the second if an expired waiter stays queued. |
+| `TestFullOutputBudgetEvictsOnlyStalledClients` | As strict for evictions: it fails without any, and if a slow client is evicted. **Its limit on the output of stalled clients is open,** as `TestFirstResultsOfSlowReadersStayWithinTheOutputBudget`. |
+| `TestClientKeepsTheLimitOfASaturatedServerWithSlowResponses` | A stricter limit, 8 instead of 16, but an easier load: the client has already had slow responses. It fails without extended leases. The original's sudden onset is **open,** as `TestClientKeepsTheLimitOfASaturatedServerThatSuddenlySlowsDown`. |
+| `TestSilenceStartsTheWholeBacklogOnlyWithoutARecentSaturation` | The same limits for transactions that wait for a server. For those that do not, like the original's, it deliberately expects the whole backlog to start. It fails without either condition. |
+| `TestCommitInvolvesOnlyItsCoordinatorAndReplicas` | As strict, by reading. It measures again, up to 10 times in all, only if the layout's version has changed, and checks the same counters. |
+| `TestExportOfIntactShards` | As strict, by reading: only its set-up waits longer. It does not cover an export while a leader without a quorum has yet to step down. |
+| `TestEveryOperationAgainstEveryRight` | As strict, by reading. It exempts `leader_timeout_ms`, which only sets when the request itself expires. |
+| The planted bug `call_record_not_retained` | The new substitution has the effect that the name says, and its stored seed catches it. No planted bug covers `IsRetaining` of a call's record any more. Only `confirmOutcome` acts on that flag, for a confirmation with the call's ID. |
