@@ -263,7 +263,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [A missing bound was taken for the value null](null-query-bound.md)
 - [A query after an unfit write failed as too large](query-after-an-unfit-write.md)
 - [`Wait` slept for a minute after its index was replaced](wait-missed-a-replaced-index.md)
-- [A write of very many index entries never committed](write-of-many-entries-never-commits.md)
+- [A write of very many index entries may never commit (partly open)](write-of-many-entries-never-commits.md)
 - [A condition without a Cherokee letter could depend on its case](condition-that-orders-cherokee.md)
 - [The list shows a suspension before shards enforce it (open)](suspension-is-listed-early.md)
 
@@ -680,3 +680,4 @@ Each file records one decision or one bug: the problem, the options with their n
 - [A violated invariant that was the benchmark's own](transfer-to-the-same-truck.md)
 - [Assertions on wall-clock latency](wall-clock-assertions.md)
 - [The tests that 65449ab eased, deleted or never ran](eased-tests-of-the-release.md)
+- [Independent tests of 68fca399, and of the fixes of hangs and memory](independent-tests-of-hangs-and-memory.md)

@@ -65,3 +65,8 @@ Three alternating runs with and without these changes, at a load average of 110 
 | ... peak MiB | 1,727; 1,671; 1,829 | 1,232; 1,377; 1,456 |
 
 A scan that waits reads its first MiB twice, and at the start of that load 49 were dropped after 3 MiB. With 256 MiB, one run had 306 scans in 16 s, against 190.
+
+## A kernel limit
+
+No run had a container's limit. `RLIMIT_DATA` at 1.2 times `--memory` was tried instead: the two cases of calls passed, the schema's case did not use the limit, and the other four failed or did not finish.
+That limit counts mapped pages, including those that Go has returned to the kernel, so it shows nothing about resident memory.

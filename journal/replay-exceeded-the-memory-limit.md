@@ -30,7 +30,7 @@ keeps that position in its record. The simulator used to leave a replay's reads 
 
 **Tests.** `TestReplayBuffersABoundedAmountOfChanges` (19 MB were buffered), `TestReplayOfAnUnfinishedCatchUpBuffersABoundedAmountOfChanges` (20 MB) and `TestReplayWritesCheckpointsWhenTheCacheIsFull` (13 MB for a limit of 1).
 
-**Results.** Peak resident MiB, one run each. No kernel limit was available, so these are the kernel's high-water marks. The two original cases reached 100 and 229 of 256. With five servers and 1,024 shards:
+**Results.** Peak resident MiB, one run each. No run had a kernel limit on resident memory, so these are the kernel's high-water marks. The two original cases reached 100 and 229 of 256. With five servers and 1,024 shards:
 
 | objects | `--memory` | after `kill -9` | catch-up | killed during that | copy of all replicas |
 |---|--:|--:|--:|--:|--:|

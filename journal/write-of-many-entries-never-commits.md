@@ -1,4 +1,4 @@
-# A write of very many index entries never committed
+# A write of very many index entries may never commit (partly open)
 
 **Found by** a model-run test of indexes and rights.
 
@@ -28,6 +28,9 @@ under two indexes. A change of its status had committed in 1.3 s, and was now re
 count separates the two. A limit of 300,000 was no better: 280,000 entries once missed the deadline.
 
 **Cost.** The refusal comes only after ten attempts, 6.2 s in one run, which stall other writes meanwhile. A transaction of that size that would have committed in a later attempt, or that meets a long failover, is now refused.
+
+**Still open.** In a later run on a busy machine, 560,000 entries ran 77 times in 45 s without a refusal; the next run was refused after 12. Its trace showed that nearly every attempt loses its connection, including one that the server should have refused.
+So the derivation alone probably outlasts the client's failure timeout. The next idea is to count the arrays' elements before deriving the entries.
 
 **Not done:** to spread the derivation, the vote and its application over several ticks. That needs resumable steps in the front end, the leader and the replicas, but is the only cure
 for slow processors. Where the simulator charges 16 ms per KiB sent, 4,000 entries still cause 300 elections and miss the deadline.
