@@ -1,4 +1,4 @@
-# Limits of backups and Kubernetes that need a new feature
+# Limits of backups that need a new feature
 
 A model's review listed these from the manual. Each was examined in the code, and stays.
 
@@ -8,11 +8,6 @@ all its silent addresses, as it does for an unpromoted copy. But a drained serve
 every program from starting. The cluster must be told at `init` that it awaits a restore, which is a new option. Until then the mistake
 is not silent: the restore refuses a cluster with objects, and names one.
 `TestClientOfALostClusterDoesNotWriteToAnUnrestoredOne` is expected to fail.
-
-**Each Kubernetes node gets all servers' private keys.** The pods of a StatefulSet share one template, which cannot name a secret per pod.
-One StatefulSet per server can, but `kubectl apply` would then restart all servers at once, where one StatefulSet waits for each to catch up.
-The remaining way is to issue each pod's certificate inside Kubernetes, which is a new component that could not be tested here.
-`TestKubernetesNodeGetsOnlyItsServersPrivateKey` reads the manifest, and is expected to fail.
 
 **A continuous backup checks only the names of its files of changes.** So it misses a damaged one, and a lost one that has only a time marker, which leaves no gap.
 `restore --check` finds the damage. `TestWriterReportsADamagedFileOfChanges` and `TestWriterReportsALostFileWithOnlyATimeMarker` are expected to fail.

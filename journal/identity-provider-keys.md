@@ -17,4 +17,4 @@ A principal remembers its key, so a withdrawal also ends open connections: other
 **Large tokens.** The handshake had a limit of 16 KiB, which 350 groups exceed. It is now 64 KiB, and the client names a larger token as the cause. The example proxies pass as much.
 
 **Kubernetes.** Each pod mounted every server's key, so revoking one server's name did not expel an intruder. A StatefulSet cannot name a secret per pod. `subPathExpr` shows the container only its own file,
-at the price of a restart for a renewal. Its node still gets the whole secret; the alternatives are a StatefulSet per server, or a certificate issuer in the cluster.
+at the price of a restart for a renewal. Its node still got the whole secret, so each key is [now on its server's volume](kubernetes-keys.md).

@@ -8,6 +8,7 @@ data:
     listen: :7400
     http-listen: :7401
     tls-ca: /etc/qgraph/ca.pem
+    tls-cert: /var/lib/qgraph/server.pem
     # A new pod joins the cluster through these, once the Job has created it.
     join: [qgraph-0.qgraph.qgraph.svc:7400, qgraph-1.qgraph.qgraph.svc:7400, qgraph-2.qgraph.qgraph.svc:7400]
     memory: 6GiB # three quarters of the container's limit
@@ -77,6 +78,26 @@ spec:
           whenUnsatisfiable: ScheduleAnyway
           labelSelector:
             matchLabels: { app.kubernetes.io/name: qgraph }
+      initContainers:
+        # A secret in this template would give every node all servers' private keys. So each key is on its server's volume,
+        # where `kubectl exec` stores it through this sidecar. The server starts once the file exists.
+        - name: credential
+          image: busybox:1.37
+          restartPolicy: Always
+          command: [sh, -c, "trap exit TERM; sleep 2147483647 & wait"]
+          startupProbe:
+            exec: { command: [test, -s, /var/lib/qgraph/server.pem] }
+            periodSeconds: 1
+            failureThreshold: 86400
+          resources:
+            requests: { cpu: 10m, memory: 32Mi }
+            limits: { memory: 32Mi }
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: { drop: [ALL] }
+          volumeMounts:
+            - { name: data, mountPath: /var/lib/qgraph }
       containers:
         - name: qgraph
           image: registry.example.com/qgraph:v1.0.0
@@ -88,7 +109,6 @@ spec:
             - name: QGRAPH_ZONE
               valueFrom: { fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" } }
             - { name: QGRAPH_ADVERTISE, value: "$(QGRAPH_NAME).qgraph.qgraph.svc:7400" }
-            - { name: QGRAPH_TLS_CERT, value: /etc/qgraph-credential/server.pem }
           ports:
             - { name: client, containerPort: 7400 }
             - { name: https, containerPort: 7401 }
@@ -111,8 +131,6 @@ spec:
             capabilities: { drop: [ALL] }
           volumeMounts:
             - { name: settings, mountPath: /etc/qgraph, readOnly: true }
-            # Only this pod's own key, so that revoking its name expels it. Kubernetes updates such a file only at a restart.
-            - { name: credentials, mountPath: /etc/qgraph-credential/server.pem, subPathExpr: "server-$(QGRAPH_NAME).pem", readOnly: true }
             - { name: data, mountPath: /var/lib/qgraph }
             - { name: temporary, mountPath: /tmp }
       volumes:
@@ -123,9 +141,7 @@ spec:
             defaultMode: 0440
             sources:
               - configMap: { name: qgraph }
-              - secret: { name: qgraph-servers, items: [{ key: ca.pem, path: ca.pem }] }
-        - name: credentials
-          secret: { secretName: qgraph-servers, defaultMode: 0440 }
+              - configMap: { name: qgraph-ca }
   volumeClaimTemplates:
     - metadata: { name: data }
       spec:

@@ -1,18 +1,15 @@
 package e2e
 
 import (
-	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -27,6 +24,7 @@ import (
 
 type probe struct {
 	HTTPGet struct{ Path, Scheme string } `yaml:"httpGet"`
+	Exec    struct{ Command []string }
 }
 
 type container struct {
@@ -40,23 +38,26 @@ type container struct {
 		} `yaml:"valueFrom"`
 	}
 	VolumeMounts []struct {
-		Name        string
-		MountPath   string `yaml:"mountPath"`
-		SubPathExpr string `yaml:"subPathExpr"`
+		Name      string
+		MountPath string `yaml:"mountPath"`
 	} `yaml:"volumeMounts"`
+	StartupProbe   probe `yaml:"startupProbe"`
 	ReadinessProbe probe `yaml:"readinessProbe"`
 	LivenessProbe  probe `yaml:"livenessProbe"`
 }
 
-type secretSource struct{ Items []struct{ Key string } }
+type volumeSource struct {
+	Secret    *struct{}
+	ConfigMap struct{ Name string } `yaml:"configMap"`
+}
 
 type volume struct {
 	Name      string
-	Secret    *secretSource
-	Projected struct {
-		Sources []struct{ Secret *secretSource }
-	}
+	Source    volumeSource `yaml:",inline"`
+	Projected struct{ Sources []volumeSource }
 }
+
+func (v volume) listSources() []volumeSource { return append(v.Projected.Sources, v.Source) }
 
 type kubernetesObject struct {
 	Kind string
@@ -65,8 +66,9 @@ type kubernetesObject struct {
 		Replicas int
 		Template struct {
 			Spec struct {
-				Containers []container
-				Volumes    []volume
+				InitContainers []container `yaml:"initContainers"`
+				Containers     []container
+				Volumes        []volume
 			}
 		}
 	}
@@ -117,38 +119,38 @@ func (p *localPods) getContainer(kind string) container {
 	return p.objects[kind].Spec.Template.Spec.Containers[0]
 }
 
-// listSecretFiles returns, for each file that the container of kind gets from a secret, its name in that secret by its path.
-func (p *localPods) listSecretFiles(t *testing.T, kind string, ordinal int) map[string]string {
-	secretPaths, err := filepath.Glob(filepath.Join(p.issuer.Directory, map[string]string{"StatefulSet": "server-*", "Job": "client-*"}[kind]))
-	requireNoError(t, err)
-	files, volumes := map[string]string{}, p.objects[kind].Spec.Template.Spec.Volumes
+// listMountedCredentials returns, for each file of the issuer that the container of kind mounts, its name by its path.
+func (p *localPods) listMountedCredentials(kind string) map[string]string {
+	files := map[string]string{}
 	for _, mount := range p.getContainer(kind).VolumeMounts {
-		var secret *secretSource
-		if index := slices.IndexFunc(volumes, func(v volume) bool { return v.Name == mount.Name }); index >= 0 {
-			secret = volumes[index].Secret
-			for _, source := range volumes[index].Projected.Sources {
-				secret = cmp.Or(secret, source.Secret)
-			}
-		}
-		switch {
-		case secret == nil:
-		case mount.SubPathExpr != "":
-			files[mount.MountPath] = strings.ReplaceAll(mount.SubPathExpr, "$(QGRAPH_NAME)", fmt.Sprint("qgraph-", ordinal))
-		case secret.Items != nil:
-			for _, item := range secret.Items {
-				files[filepath.Join(mount.MountPath, item.Key)] = item.Key
-			}
-		default:
-			for _, path := range append(secretPaths, "ca.pem") {
-				files[filepath.Join(mount.MountPath, filepath.Base(path))] = filepath.Base(path)
+		for _, volume := range p.objects[kind].Spec.Template.Spec.Volumes {
+			for _, source := range volume.listSources() {
+				if volume.Name == mount.Name && (source.Secret != nil || source.ConfigMap.Name == "qgraph-ca") {
+					files[filepath.Join(mount.MountPath, "ca.pem")] = "ca.pem"
+				}
+				if volume.Name == mount.Name && source.Secret != nil {
+					files[filepath.Join(mount.MountPath, "client-operator.pem")] = "client-operator.pem"
+				}
 			}
 		}
 	}
 	return files
 }
 
+// installKey runs the manual's install_key, with a kubectl that executes its command locally.
+func (p *localPods) installKey(t *testing.T, ordinal int) {
+	manual, err := os.ReadFile("../../docs/kubernetes.md")
+	requireNoError(t, errors.Join(err, os.MkdirAll(p.localize("/var/lib/qgraph", ordinal), 0o700)))
+	function := p.localize(regexp.MustCompile(`(?s)install_key\(\) \{.*?\n\}`).FindString(string(manual)), ordinal)
+	script := `kubectl() { while [ "$1" != -- ]; do shift; done; shift; "$@"; }; ` +
+		strings.ReplaceAll(function, "certs/", p.issuer.Directory+"/") + fmt.Sprint("; install_key qgraph-", ordinal)
+	if output, err := exec.CommandContext(t.Context(), "sh", "-c", script).CombinedOutput(); err != nil {
+		t.Fatalf("install_key returned %v: %s", err, output)
+	}
+}
+
 func (p *localPods) newCommand(t *testing.T, kind string, ordinal int) *exec.Cmd {
-	for path, name := range p.listSecretFiles(t, kind, ordinal) {
+	for path, name := range p.listMountedCredentials(kind) {
 		content, err := os.ReadFile(filepath.Join(p.issuer.Directory, name))
 		path = p.localize(path, ordinal)
 		requireNoError(t, errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o700), renameio.WriteFile(path, content, 0o600)))
@@ -170,6 +172,11 @@ func (p *localPods) newCommand(t *testing.T, kind string, ordinal int) *exec.Cmd
 func (p *localPods) startServer(t *testing.T, ordinal int) (stop func(os.Signal) error) {
 	settings := p.localize(p.objects["ConfigMap"].Data["qgraph.yaml"], ordinal)
 	requireNoError(t, os.WriteFile(p.localize("/etc/qgraph/qgraph.yaml", ordinal), []byte(settings), 0o600))
+	sidecarProbe := p.localize(strings.Join(p.objects["StatefulSet"].Spec.Template.Spec.InitContainers[0].StartupProbe.Exec.Command, " "), ordinal)
+	if exec.CommandContext(t.Context(), "sh", "-c", sidecarProbe).Run() != nil {
+		p.installKey(t, ordinal)
+		requireNoError(t, exec.CommandContext(t.Context(), "sh", "-c", sidecarProbe).Run())
+	}
 	stop = startBackground(t, p.newCommand(t, "StatefulSet", ordinal))
 	p.waitForProbe(t, ordinal, p.getContainer("StatefulSet").LivenessProbe)
 	return stop
@@ -191,10 +198,25 @@ func (p *localPods) waitForProbe(t *testing.T, ordinal int, check probe) {
 	})
 }
 
-func TestKubernetesContainerHasOnlyItsOwnKey(t *testing.T) {
-	names := slices.Sorted(maps.Values(newLocalPods(t, 3).listSecretFiles(t, "StatefulSet", 1)))
-	if expected := []string{"ca.pem", "server-qgraph-1.pem"}; !slices.Equal(names, expected) {
-		t.Errorf("the container has the files %q, expected %q", names, expected)
+// A node may read every file of each secret that the template of its pod names, whichever of them the containers mount.
+func TestKubernetesNodeGetsOnlyItsServersPrivateKey(t *testing.T) {
+	pods := newLocalPods(t, 3)
+	for _, volume := range pods.objects["StatefulSet"].Spec.Template.Spec.Volumes {
+		for _, source := range volume.listSources() {
+			if source.Secret != nil {
+				t.Fatalf("the volume %s has a secret, which all pods share", volume.Name)
+			}
+		}
+	}
+	pods.installKey(t, 1)
+	paths, err := filepath.Glob(filepath.Join(pods.root, "*", "*"))
+	if requireNoError(t, err); len(paths) != 1 {
+		t.Fatalf("the volumes have the files %q, expected one key", paths)
+	}
+	installed, err := os.ReadFile(paths[0])
+	issued, issuedErr := os.ReadFile(filepath.Join(pods.issuer.Directory, "server-qgraph-1.pem"))
+	if requireNoError(t, errors.Join(err, issuedErr)); string(installed) != string(issued) {
+		t.Errorf("%s differs from the credential of qgraph-1", paths[0])
 	}
 }
 

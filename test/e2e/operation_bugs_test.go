@@ -95,17 +95,6 @@ func TestImportWithinItsRightsCausesNoDeniedRequest(t *testing.T) {
 	knownbug.ExpectFailure(t, violation)
 }
 
-// A node gets every file of the secrets of its pods, whichever of them the containers mount.
-func TestKubernetesNodeGetsOnlyItsServersPrivateKey(t *testing.T) {
-	var violation error
-	for _, volume := range newLocalPods(t, 1).objects["StatefulSet"].Spec.Template.Spec.Volumes {
-		if volume.Secret != nil && len(volume.Secret.Items) == 0 {
-			violation = fmt.Errorf("the volume %s of each pod has the whole secret of all servers", volume.Name)
-		}
-	}
-	knownbug.ExpectFailure(t, violation)
-}
-
 // The first row needs the plate that the last one frees, so the loader defers all rows. With several shards, a race does that.
 func TestImportSwapsUniqueValuesThroughADeletion(t *testing.T) {
 	const truckCount, firstRow, secondRow = 1100, `{"key":"truck/a%d","plate":%d}`, `{"key":"truck/b%d","plate":%d}`
