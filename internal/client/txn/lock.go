@@ -336,6 +336,7 @@ func (e *Engine) expireRoundTrip() {
 // recordCallGap precedes a request, which renews the run's lease, and follows the function.
 func (t *Tx) recordCallGap(now time.Duration) {
 	runTime := max(now-t.startedAt-t.callTime, 0)
+	t.stallTime += max(runTime-t.lastCallRunTime-maxStepTime, 0)
 	t.lastCallRunTime, t.longestCallGap = runTime, max(t.longestCallGap, runTime-t.lastCallRunTime)
 }
 

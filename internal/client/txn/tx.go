@@ -66,6 +66,7 @@ type run struct {
 
 	// The run time, which excludes callTime, until the last request, and the longest between two requests.
 	lastCallRunTime, longestCallGap time.Duration
+	stallTime                       time.Duration // by which its requests, and the gaps before them, have exceeded maxStepTime
 
 	overlay
 	viewRun

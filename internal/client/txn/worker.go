@@ -53,8 +53,16 @@ func ExcludeFromRunTime(t *Tx, wait time.Duration) {
 	t.sequence.excludedTime += wait
 }
 
-// GetExcludedTime returns the sum of those waits, over all runs of t.
-func GetExcludedTime(t *Tx) time.Duration { return t.sequence.excludedTime }
+// maxStepTime is the most that one request, or the gap between two, adds to GetRunClock. A function may not compute for
+// longer, so the excess is a pause of the process, or an outage.
+const maxStepTime = time.Second
+
+// GetRunClock returns a time that is monotonic within the current run of t. It stops during those waits, and after maxStepTime of one step.
+func GetRunClock(t *Tx) time.Duration {
+	now := t.engine.runtime.GetMonotonicTime()
+	gap := now - t.startedAt - t.callTime - t.lastCallRunTime
+	return now - t.sequence.excludedTime - t.stallTime - max(gap-maxStepTime, 0)
+}
 
 // GetMaxRunDelay returns how long the run of t may wait for the means to run. By default, that leaves it a third of its time.
 func GetMaxRunDelay(t *Tx) time.Duration {

@@ -164,10 +164,10 @@ func (w *Worker) runOnce(ctx context.Context, tx *txn.Tx, c *call) (err error) {
 		c.isLocated = true
 	}
 	c.isInAttempt.Store(false)
-	startedAt := w.runtime.GetMonotonicTime() - txn.GetExcludedTime(tx)
+	startedAt := txn.GetRunClock(tx)
 	c.result, err = c.function.Run(ctx, tx, request.Caller.GetName(), request.Argument)
 	c.hasWaited = c.hasWaited || txn.HasCalledWait(tx)
-	c.longestRunTime = max(c.longestRunTime, w.runtime.GetMonotonicTime()-txn.GetExcludedTime(tx)-startedAt)
+	c.longestRunTime = max(c.longestRunTime, txn.GetRunClock(tx)-startedAt)
 	c.isShed = errors.Is(err, txn.ErrOverloaded) && convertFunctionError(err) == nil // it has found no slot
 	return err
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/testing/bubble"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // pausingFunction lets duration pass at the start of each run, as a pause of the process does.
@@ -39,9 +38,37 @@ func TestCallOnAPausedServerIsNotTooLarge(t *testing.T) {
 	if failure := callWithPause(time.Second); failure != nil {
 		t.Fatalf("after a short pause the call got %v, expected its result", failure)
 	}
-	var violation error
-	if failure := callWithPause(wire.MaxCallTime + time.Second); failure.GetCode() == wire.Code_CODE_TOO_LARGE {
-		violation = fmt.Errorf("the call got %v, expected its result or an error that permits a retry", failure)
+	for _, duration := range []time.Duration{wire.MaxCallTime - slowReadTime/2, wire.MaxCallTime + time.Second, time.Minute} {
+		if failure := callWithPause(duration); failure.GetCode() == wire.Code_CODE_TOO_LARGE {
+			t.Errorf("after a pause of %v the call got %v, expected its result or an error that permits a retry", duration, failure)
+		}
 	}
-	knownbug.ExpectFailure(t, violation)
+}
+
+// readingFunction reads one key after another until ctx ends, and lets pause pass after each.
+type readingFunction struct{ pause time.Duration }
+
+func (readingFunction) Release() {}
+
+func (f readingFunction) Run(ctx context.Context, tx *txn.Tx, _ string, _ []byte) ([]byte, error) {
+	for index := 0; ctx.Err() == nil; index++ {
+		if _, err := tx.Get(fmt.Sprint("{other}", index)); err != nil {
+			return nil, err
+		}
+		time.Sleep(f.pause)
+	}
+	return nil, ctx.Err()
+}
+
+func TestOnlyARunWhoseOwnReadsReachTheTimeLimitIsTooLarge(t *testing.T) {
+	for pause, expected := range map[time.Duration]wire.Code{0: wire.Code_CODE_TOO_LARGE, 3 * time.Second: wire.Code_CODE_RETRY} {
+		bubble.Run(t, func(t *testing.T) {
+			_, worker := startWorkerWith(t, readingFunction{pause})
+			responses := make(chan *wire.Response, 1)
+			worker.StartCall(&wire.CallRequest{Name: "read", Key: "{tag}", TimeoutMs: 100_000}, func(response *wire.Response) { responses <- response })
+			if failure := (<-responses).Failure; failure.GetCode() != expected {
+				t.Errorf("with pauses of %v the call got %v, expected %v", pause, failure, expected)
+			}
+		})
+	}
 }
