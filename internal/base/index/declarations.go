@@ -210,7 +210,7 @@ func (r Registry) SetExpiryPaused(name string, isPaused bool) (id uint64, _ *wir
 	if record := r.findDeclared(name); record != nil && record.Definition.ExpireAfterSeconds == nil {
 		return 0, wire.NewFailure(wire.Code_CODE_INVALID, "index %q has no expiry", name)
 	} else if record != nil && !isPaused && findDefects(record).affectsDeletions {
-		return 0, wire.NewFailure(wire.Code_CODE_INVALID, "the expiry of index %q cannot resume: %s", name, describeDefect(record))
+		return 0, wire.NewFailure(wire.Code_CODE_INVALID, "the expiry of index %q cannot resume: %s", name, r.describeDefect(record))
 	}
 	return r.editRecords(name, func(record *wire.IndexRecord) { record.IsExpiryPaused = isPaused })
 }
@@ -222,8 +222,8 @@ func AllowsExpiry(record *wire.IndexRecord) bool {
 }
 
 // describeWarning returns wire.IndexStatus.Warning.
-func describeWarning(record *wire.IndexRecord) string {
-	warning := describeDefect(record)
+func (r Registry) describeWarning(record *wire.IndexRecord) string {
+	warning := r.describeDefect(record)
 	if record.IsExpiryPaused && record.Definition.ExpireAfterSeconds != nil && !findDefects(record).affectsDeletions {
 		paused := fmt.Sprintf("its expiry is paused; %s deletes every object that has expired by then", cmdline.FormatInline("index resume-expiry", record.Definition.Name))
 		return strings.TrimSuffix(paused+". Also, "+warning, ". Also, ")

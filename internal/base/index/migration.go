@@ -65,7 +65,7 @@ func findDefects(record *wire.IndexRecord) (d defects) {
 }
 
 // describeDefect returns why an index of an earlier release needs a replacement, or "".
-func describeDefect(record *wire.IndexRecord) string {
+func (r Registry) describeDefect(record *wire.IndexRecord) string {
 	d := findDefects(record)
 	if d.isEmpty() {
 		return ""
@@ -77,7 +77,7 @@ func describeDefect(record *wire.IndexRecord) string {
 	if record.Definition.ExpireAfterSeconds != nil && d.affectsDeletions {
 		description += ", so its expiry is stopped"
 	}
-	if record.IsSuspended {
+	if record.IsSuspended && r.FindListed(record.Id).GetState() != wire.IndexState_INDEX_STATE_READY && record.ChangedVersion <= r.InstalledVersion {
 		description += "; it answers no query"
 	}
 	remedy := cmdline.FormatInline("index create", record.Definition.Name, "--replace") + " and the flags of its definition"

@@ -66,8 +66,9 @@ func TestNewFormsOfIndexesWaitForClusterVersion3(t *testing.T) {
 
 func TestPartitioningThatAnOldServerHasStoredIsIgnoredWithAWarning(t *testing.T) {
 	record := &wire.IndexRecord{Definition: &wire.IndexDefinition{Name: "board", Fields: []string{"depot"}, PartitionBy: "depot", PartitionCount: 16}}
-	if prefixes := compileRecord(record).ListPartitionPrefixes(`"leeds"`); len(prefixes) != 16 || !strings.Contains(describeWarning(record), "not partitioned") {
-		t.Errorf("a value is in %d partitions, and the warning is %q", len(prefixes), describeWarning(record))
+	warning := Registry{}.describeWarning(record)
+	if prefixes := compileRecord(record).ListPartitionPrefixes(`"leeds"`); len(prefixes) != 16 || !strings.Contains(warning, "not partitioned") {
+		t.Errorf("a value is in %d partitions, and the warning is %q", len(prefixes), warning)
 	}
 }
 

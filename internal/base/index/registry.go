@@ -138,9 +138,9 @@ func (r Registry) ListStatuses(shardCount uint32) (statuses []*wire.IndexStatus)
 			status.Violation, status.HasUnfitValue = record.Violation, record.HasUnfitValue
 		case r.IsComplete(record) && record.ChangedVersion <= r.InstalledVersion &&
 			!slices.ContainsFunc(r.Records, isMaintainedPredecessor):
-			status.State, status.Progress, status.Warning = wire.IndexState_INDEX_STATE_READY, 1, describeWarning(record)
+			status.State, status.Progress, status.Warning = wire.IndexState_INDEX_STATE_READY, 1, r.describeWarning(record)
 		default:
-			status.State, status.Warning = wire.IndexState_INDEX_STATE_BUILDING, describeWarning(record)
+			status.State, status.Warning = wire.IndexState_INDEX_STATE_BUILDING, r.describeWarning(record)
 			if listed != nil {
 				status.Progress = 1 - float64(countRanges(record.Cursors))/float64(shardCount)
 			}

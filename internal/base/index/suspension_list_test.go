@@ -1,27 +1,27 @@
 package index
 
 import (
-	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 func TestListShowsASuspensionOnlyOnceShardsEnforceIt(t *testing.T) {
 	registry := newVersion2Registry(&wire.IndexDefinition{Name: "due", Fields: []string{"due:time"}})
-	checkList := func() error {
-		if statuses := registry.ListStatuses(1); len(statuses) > 1 && len(registry.listReadableIDs()) > 0 {
-			return fmt.Errorf("the index answers queries, but is listed with a replacement and the warning %q", statuses[0].Warning)
+	expectSuspension := func(step string, expected bool) {
+		if warning := registry.ListStatuses(1)[0].Warning; strings.Contains(warning, "answers no query") != expected {
+			t.Errorf("after the %s the warning is %q, expected a suspension=%t", step, warning, expected)
 		}
-		return nil
 	}
 	if !registry.MigrateIndexes() {
 		t.Fatal("the index is not migrated")
 	}
-	violation := checkList()
-	if registry.PublishCatalog(1); checkList() != nil {
-		t.Fatalf("after the next catalog: %v", checkList())
+	expectSuspension("migration", false)
+	if registry.PublishCatalog(1); len(registry.listReadableIDs()) > 0 {
+		t.Fatal("the next catalog serves the index")
 	}
-	knownbug.ExpectFailure(t, violation)
+	expectSuspension("catalog's publication", false)
+	registry.InstalledVersion = registry.Catalog.Version
+	expectSuspension("catalog's installation", true)
 }
