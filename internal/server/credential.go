@@ -15,7 +15,7 @@ func (s *Server) Authenticate(address string, connection *tls.ConnectionState, t
 	principal, err := s.authenticateWithCurrentRights(func() (*auth.Principal, error) {
 		return s.config.Authenticator.Authenticate(connection, token)
 	})
-	if err != nil && !errors.Is(err, auth.ErrNoCredential) && !errors.Is(err, auth.ErrProviderUnavailable) {
+	if isRevokedInCluster(err) || err != nil && !errors.Is(err, auth.ErrNoCredential) && !errors.Is(err, auth.ErrProviderUnavailable) {
 		s.audit.RecordRefusedToken(address, connection, token, err)
 	}
 	return principal, err

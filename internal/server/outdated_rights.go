@@ -69,17 +69,25 @@ func (s *Server) waitForCurrentRights() bool {
 }
 
 // authenticateWithCurrentRights calls authenticate, which depends on the server's roles and revocations. It accepts
-// no client unless those were current before that call.
+// no client, and refuses none permanently by them, unless they were current before that call.
 func (s *Server) authenticateWithCurrentRights(authenticate func() (*auth.Principal, error)) (*auth.Principal, error) {
 	wasOutdated := s.hasOutdatedRights()
 	principal, err := authenticate()
+	isRevoked := isRevokedInCluster(err)
 	switch {
-	case !wasOutdated || err == nil && principal.IsServer || err != nil && !errors.Is(err, auth.ErrProviderUnavailable):
+	case !wasOutdated || err == nil && principal.IsServer || err != nil && !isRevoked && !errors.Is(err, auth.ErrProviderUnavailable):
 		return principal, err
 	case s.waitForCurrentRights():
 		return authenticate()
+	case isRevoked:
+		return nil, fmt.Errorf("%w; by its copy, which may be outdated, the %w", outdatedRightsError{s.config.Name}, err)
 	}
 	return nil, outdatedRightsError{s.config.Name}
+}
+
+func isRevokedInCluster(err error) bool {
+	_, isRevoked := errors.AsType[auth.ClusterRevocationError](err)
+	return isRevoked
 }
 
 // checkCurrentRights refuses request if the session's rights may have changed while the server was paused.

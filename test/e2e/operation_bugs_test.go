@@ -30,7 +30,8 @@ func TestServerThatMissedAnUnrevokeDoesNotCallTheNameRevoked(t *testing.T) {
 	c.servers[1].kill()
 	c.servers[2].start(t)
 	c.waitForResponse(t, 2, "/metrics", otherToken, outdatedRightsMessage)
-	knownbug.ExpectFailure(t, c.checkResponse(t, 2, "/metrics", unrevokedToken, outdatedRightsMessage))
+	requireNoError(t, c.checkResponse(t, 2, "/metrics", unrevokedToken, outdatedRightsMessage))
+	requireNoError(t, c.checkResponse(t, 2, "/metrics", unrevokedToken, "503 Service Unavailable"))
 }
 
 // TestDirectoryOfVersion1IsMigratedOnlyInAStoppedCluster is the control, in which a member answers.

@@ -35,8 +35,11 @@ func (a *Authenticator) CheckValidity(principal *Principal) error {
 	if len(principal.signers) > 0 && !slices.ContainsFunc(principal.signers, func(signer string) bool { return state.signers[signer] }) {
 		return fmt.Errorf("the CA file no longer has the authority or the token key of the credential of %q", principal.Name)
 	}
-	if state.revokedNames[principal.Name] || isRevoked != nil && (*isRevoked)(principal.Name) {
+	if state.revokedNames[principal.Name] {
 		return newRevokedError(principal)
+	}
+	if isRevoked != nil && (*isRevoked)(principal.Name) {
+		return ClusterRevocationError{newRevokedError(principal)}
 	}
 	if a.provider.hasWithdrawnKey(principal) {
 		return fmt.Errorf("the identity provider has withdrawn the key that signed the token of %q", principal.Name)
@@ -49,6 +52,9 @@ func (a *Authenticator) CheckValidity(principal *Principal) error {
 	}
 	return nil
 }
+
+// ClusterRevocationError is a refusal by the server's copy of the cluster's revocations, and not by its CA file.
+type ClusterRevocationError struct{ error }
 
 func newRevokedError(principal *Principal) error {
 	return fmt.Errorf("credential of %q is revoked", principal.Name)
