@@ -16,8 +16,8 @@ func configureSeparateShards(c *config) {
 	c.transactionCount, c.watcherCount, c.takesSnapshots = 1, 0, false
 }
 
-// startAttemptOnPausedShard returns once server 10 has the vote of shard 0 for an attempt whose other shard, 1, is paused.
-func (s *simulation) startAttemptOnPausedShard() *wire.Read {
+// assignSeparateReplicaSets moves shards 0, 1 and 2 to servers 1 to 3, 4 to 6 and 7 to 9.
+func (s *simulation) assignSeparateReplicaSets() {
 	s.changeLayout(func(layout *wire.Layout) {
 		for shard, servers := range [][]uint32{{1, 2, 3}, {4, 5, 6}, {7, 8, 9}} {
 			layout.Shards[shard].Servers = servers
@@ -25,6 +25,11 @@ func (s *simulation) startAttemptOnPausedShard() *wire.Read {
 	})
 	s.waitForConvergence()
 	s.runFor(time.Second)
+}
+
+// startAttemptOnPausedShard returns once server 10 has the vote of shard 0 for an attempt whose other shard, 1, is paused.
+func (s *simulation) startAttemptOnPausedShard() *wire.Read {
+	s.assignSeparateReplicaSets()
 	for _, v := range s.servers[3:6] {
 		v.processes[0].pause(8 * time.Second)
 	}
@@ -61,4 +66,34 @@ func TestInheritedDependentVoteDoesNotWaitForAnotherShard(t *testing.T) {
 		s.killServer(s.servers[0], false, 8*time.Second)
 		knownbug.ExpectFailure(t, s.checkShardIsWritable(2))
 	}}.run(t)
+}
+
+// Shard 1 never gets the Prepare, so it can abort the attempt without shard 0, the retaining shard, which is paused.
+func TestWideAttemptReleasesItsLocksIfAHealthyShardCanAbortIt(t *testing.T) {
+	t.Parallel()
+	for _, maxListedParticipants := range []int{3, 2} {
+		scenario{configure: func(c *config) {
+			configureSeparateShards(c)
+			c.limits.MaxListedParticipants = maxListedParticipants
+		}, script: func(s *simulation) {
+			s.assignSeparateReplicaSets()
+			for _, v := range s.servers[:3] {
+				v.processes[0].pause(8 * time.Second)
+			}
+			for _, v := range s.servers[3:6] {
+				s.blockLink(s.servers[9].id, v.id, time.Second, false)
+			}
+			values := map[int]string{0: "1", 1: "1", 2: "1"}
+			s.startRawCommit(s.servers[9], nil, values)
+			if s.readPreparedValue(s.servers[9], s.findKey(2)) == nil {
+				s.failf("shard 2 has no vote, expected that of the attempt")
+			}
+			s.killServer(s.servers[9], false, 8*time.Second)
+			if violation := s.checkShardIsWritable(2); len(values) > maxListedParticipants {
+				knownbug.ExpectFailure(t, violation)
+			} else if violation != nil {
+				s.failf("got %w, expected a commit beside an attempt that is not wide", violation)
+			}
+		}}.run(t)
+	}
 }
