@@ -1,12 +1,14 @@
 package frontend
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 const delayedKey = "a"
@@ -63,6 +65,21 @@ func TestReadThatNoLeaderAnswersEndsAtItsLeaderTimeout(t *testing.T) {
 			t.Errorf("with LeaderTimeoutMs %d got %v after %v, expected LacksLeader a tick after %v", leaderTimeoutMs, response.Failure, elapsed, expected)
 		}
 	}
+}
+
+// LeaderTimeoutMs is the rest of the 4 s that a transaction may wait for leaders.
+func TestSilentLeaderDoesNotExtendTheLeaderTimeout(t *testing.T) {
+	const leaderTimeout = 500 * time.Millisecond
+	request := &wire.Request{LeaderTimeoutMs: uint32(leaderTimeout.Milliseconds())}
+	response, elapsed := startReadLeaders(nil).readWithDelay(t, request, func(time.Duration) bool { return false })
+	if !response.Failure.GetLacksLeader() {
+		t.Fatalf("got the failure %v, expected LacksLeader", response.Failure)
+	}
+	var violation error
+	if elapsed > leaderTimeout+timeouts.Tick {
+		violation = fmt.Errorf("the read ended after %v, expected at most a tick after %v", elapsed, leaderTimeout)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 func TestResponseReportsTheWaitForALeaderButNotItsServiceTime(t *testing.T) {

@@ -2,6 +2,7 @@ package timemarker_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/server/timemarker"
 	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
@@ -107,4 +109,37 @@ func TestFormerLeaderCommitsNoCursorThatAnotherMarkerHasPassed(t *testing.T) {
 			previous = max(previous, timed.GetCursor())
 		}
 	}
+}
+
+// Without markers, restore --as-of refuses the times of an outage in which other shards have committed.
+func TestMarkerIsCommittedWhileAnotherShardIsDown(t *testing.T) {
+	const shardCount = 2
+	local := clustertest.Start(t, devcluster.Config{ServerCount: 2, FaultTolerance: devcluster.NoFaultTolerance, ShardCount: shardCount})
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	layout, err := local.GetCaller().FetchLayout(ctx, local.GetAddresses()...)
+	requireNoError(t, err)
+	markerShard := keyspace.FindShard(keyspace.TimeMarkerKey, shardCount)
+	holder := slices.Index(local.GetAddresses(), layout.FindServer(layout.Shards[markerShard].Servers[0]).Address)
+	connected, err := session.Connect(ctx, session.Config{Addresses: local.GetAddresses()[holder : holder+1]})
+	requireNoError(t, err)
+	defer connected.Close()
+	requireNoError(t, connected.SetChangeRetention(ctx, &wire.ChangeRetention{MaxAgeMs: 3_600_000, MaxBytes: wire.DefaultRetentionBytes}))
+
+	key := "key"
+	for keyspace.FindShard(key, shardCount) != markerShard {
+		key += "x"
+	}
+	committer := &timemarker.Committer{Engine: connected.Engine, Feed: changefeed.Client{Runtime: connected}, ReadClocks: func(context.Context) []timemarker.ClockReading {
+		return []timemarker.ClockReading{{WallTimeMs: time.Now().UnixMilli(), ReceivedAt: time.Now()}}
+	}}
+	commitAndMark := func(markerTimeout time.Duration) error {
+		requireNoError(t, connected.Engine.Run(ctx, txn.Options{}, func(tx *txn.Tx) error { return tx.Put(key, nil) }))
+		markerCtx, cancelMarker := context.WithTimeout(ctx, markerTimeout)
+		defer cancelMarker()
+		return committer.Step(markerCtx)
+	}
+	requireNoError(t, commitAndMark(time.Minute))
+	requireNoError(t, local.Kill(1-holder))
+	knownbug.ExpectFailure(t, commitAndMark(5*time.Second))
 }
