@@ -3,7 +3,7 @@
 **Problem.** A review listed the structures whose cost grows with all servers (N) or all shards (S). None had been measured beyond 120 servers.
 
 **Method.** `TestCostsDoNotGrowWithTheCluster` runs the production nodes and clients in the simulator, with about 16 shards per server. One commit in ten is on three
-shards, and the others on one. It counts what the servers send each other. [Performance](../docs/performance.md#size-of-the-cluster) has the current figures.
+shards, and the others on one. It counts what the servers send each other. [Another file](earlier-figures.md#size-of-the-cluster) has the figures.
 The simulator's own time per event rises with its heap, so CPU time was only used to find loops in profiles. Each figure is one seed.
 
 ## What was changed

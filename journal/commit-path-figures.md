@@ -2,7 +2,7 @@
 
 ## The release
 
-**Commit 7f7a50ca meets only T9's rate for `Call`.** [The manual](../docs/performance.md#one-machine) has the medians. The invariants held in every run.
+**Commit 7f7a50ca meets only T9's rate for `Call`.** [Another file](earlier-figures.md#7f7a50ca) has the medians. The invariants held in every run.
 
 | | target | result |
 |---|---|---|

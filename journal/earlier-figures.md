@@ -1,7 +1,7 @@
 # Figures of earlier releases and superseded builds
 
 These were on the [performance page](../docs/performance.md) before the commit path was rewritten, or while it was. **None is of the current code.**
-Those of 141b739 and c331aa6 are of an earlier release. Those of 57353e44 are of the rewritten commit path, before its last changes. All others, also those marked "now", are of
+Those of 141b739 and c331aa6 are of an earlier release. Those of 57353e44 are of the rewritten commit path, before its last changes. The last sections name their commits. All others, also those marked "now", are of
 development builds that led up to the release b69ded6. The commits that they name are not in this repository's history.
 
 ## One machine
@@ -305,7 +305,7 @@ qgraph backup --continuous DIRECTORY
 
 With both, 1.4%, none and 0.3% of the transactions were refused as overloaded. No other run had a miss.
 
-**At that commit neither a consumer nor the backup kept up with this load** (the backup [does now](../docs/performance.md#continuous-backup-and-restore)), so the table omits part of the cost of reading. [Reading the feed](../docs/performance.md#reading-the-change-feed) has current figures.
+**At that commit neither a consumer nor the backup kept up with this load** (the backup [does now](#continuous-backup-and-restore)), so the table omits part of the cost of reading. [Reading the feed](#reading-the-change-feed) has current figures.
 The next table is from `qgraph dev --servers 5 --server-memory 4GiB` on a contended host.
 
 | objects of about 200 bytes | `qgraph index create` on a numeric field, one run, s |
@@ -425,3 +425,245 @@ On quieter hosts, with a floor of 6.7 and 39 ms, one run of a slightly earlier b
 
 The faults paused, killed or cut off two servers at a time, slowed one, or dropped 1% of all packets. The fleet's invariants held, and so did a recorded history of 65,472 further commits, whose longest stall was 2.8 s.
 The [journal](where-the-time-goes.md) shows where the time goes.
+
+## Development builds after 65449ab
+
+These left the performance page because the code has changed since. Each section names its commit, if that is known. Those of c6b9db26, b90b8991, cc40037 and d716e9a precede 65449ab.
+The other commits are not in this repository's history. Unless stated, a figure is of 7f7a50ca, with five servers on 16 cores of a [32-core machine](#one-machine), the driver on 12, and equally hot depots.
+It is the median (range) of three alternating runs, and the invariants held. [Another file](commit-path-figures.md#the-release) has the commands and each run.
+
+![The p99 against the throughput of qgraph and PostgreSQL](images/latency-against-throughput.svg)
+
+Each point is one run of 2 s on the small fleet, with 16 to 512 in flight. One stall displaces a point.
+
+### Against b69ded6
+
+The host was contended in the first round, which gave b69ded6 its worst rate and p99, and this commit its worst on `reassign`.
+
+| | commit | txn/s | p50 | p99 | CPU | KB to disk |
+|---|---|--:|--:|--:|--:|--:|
+| `reassign`, which has no locality: large fleet, 1,024 in flight, 15 s | b69ded6 | 37,020 (14,427-40,155) | 24 | 94 (92-212) | 329 | 16 |
+| | 7f7a50ca | 47,048 (23,822-51,353) | 20 | 63 (40-146) | 300 | 8.1 |
+| `regional --groups` on 20 servers and 32 cores: small fleet, 1 ms round trip, 8 s | b69ded6 | 5,000 offered | 8.6 | 23 (22-684) | 1,424 | 37 |
+| | 7f7a50ca | 5,000 offered | 5.8 | 15 (15-15) | 1,190 | 29 |
+
+### JSON values and TLS
+
+Plain code with 128 in flight, for 4 s on the small fleet.
+
+| | txn/s | p99 | CPU | client CPU |
+|---|--:|--:|--:|--:|
+| values edited in place | 40,432 (37,086-41,419) | 7.5 | 355 | 162 |
+| JSON values | 40,802 (34,682-41,574) | 7.1 | 357 | 173 |
+| mutual TLS | 38,908 (33,304-39,188) | 7.9 | 370 | 183 |
+
+### One hot depot
+
+Every transaction uses one depot, from 50 clients with a round trip of 1 ms and no hints. None missed.
+
+| | in flight | txn/s | p50 | p99 |
+|---|--:|--:|--:|--:|
+| `Call`, 8 s | 1,024 | 21,289 (20,961-21,860) | 48 | 72 (71-80) |
+| plain code, one run of 5 s | 400 | 2,811 | 131 | 324 |
+
+### Overload and cliffs
+
+The overload ran on a build before 1d2adedc.
+`qgraph bench regional --groups --rate 45000 --warm-up 0s --duration 6s` offers five servers on three cores about five times their capacity, from 64 new clients with default settings.
+In three runs on a busy machine, **the goodput was 78 to 79% of the capacity**, and 91 to 100% from the fifth second. The p99 of a failure was 0.89 to 0.96 s ([method](slow-first-refusals.md#results)).
+Calls at five times the capacity of one shared core kept [58, 89 and 121%](call-admission.md) of it.
+
+`qgraph bench mixed` found a [cliff](../docs/benchmarks.md#searching-for-cliffs) in **28 of seeds 9000 to 9049**, at least nine of them with refusals (commit d09276e3, one run).
+Two clusters of 16 cores ran at once on one disk and a contended host, which may have caused some.
+
+### Beyond the peak
+
+| beyond the peak, large fleet unless stated | txn/s | p50 | p99 | misses |
+|---|--:|--:|--:|--:|
+| 20 machines of 4 cores, equally hot depots, 4,096 in flight (1198c094, three runs of 30 s) | 41,600 (40,400-41,700) | 86 | 307 | none |
+| 120 machines, equally hot depots, 24,576 in flight (one run of 15 s) | 73,000 | | | most attempts refused |
+| the peak with 400 million objects, directly after their load of 329 s (a development build, one run) | 39,000 | 49 | | 2.5% |
+
+[Admission](conflicts-as-congestion.md) limits the first two rates, while the servers use under one core each. In the third, compactions took 43% of the servers' CPU.
+
+**Across zones** (c6b9db26, six machines, round trips of 30, 50 and 70 ms, 500 reassignments a second from one zone), [preferring that zone](preferred-zones.md) gave a p50 of 35 ms and a p99 of 50 in two runs of 10 s. One run without had 94 and 330.
+
+An import [groups the objects that its references link](cold-start.md), so commits have 1.1 to 1.2 shards from the start, and not 3.9 (single runs on five servers).
+Data without references is placed only by its transactions, and can miss until then. Declare [groups](../docs/data-modelling.md#groups) to avoid that.
+
+### Interfaces at 71a8bb81
+
+`bench/interfaces.sh` at 71a8bb81, with five servers on a [32-core machine](#one-machine): medians of three runs, in two of which the host was contended. A command's time is mostly the start of its process.
+
+| one call | Go | TypeScript | HTTP | gRPC | command |
+|---|--:|--:|--:|--:|--:|
+| read 1 × 200 B | 0.75 | 1.6 | 0.77 | 0.98 | 31 |
+| write 1 × 200 B | 0.84 | 1.6 | 1.2 | 1.4 | 34 |
+| read 1,000 × 200 B | 4.6 | 10 | 11 | 5.4 | |
+| write 1,000 × 200 B | 7.0 | 13 | 14 | 9.6 | |
+| read 1 × 1 MB | 3.7 | 5.3 | 8.1 | 6.3 | 46 |
+| write 1 × 1 MB | 11 | 18 | 19 | 11 | 47 |
+
+256 workers write 83,400 single objects a second, and four workers 278,000 in batches of 1,000.
+The command, and a write of 1 MB over HTTP, are [slower than in b69ded6](interface-times.md), by 6 to 11 ms.
+
+### Import and backup at 71a8bb81
+
+The same runs, with 500,000 values of 200 bytes. Objects that references link are placed together, so they take **about twice as long as in b69ded6** to import or restore.
+
+| seconds | `import` | `backup` | `restore` |
+|---|--:|--:|--:|
+| without references | 2.6 | 0.54 | 2.1 |
+| linked | 5.3 | 0.55 | 4.4 |
+
+### 33 million objects
+
+Commit b90b8991, one run on a [32-core machine](#one-machine). Five servers with a `--memory` of 2 GiB each had all of 33.3 million objects, in 5.4 GiB on one shared disk. The invariants were not checked.
+
+```sh
+CPUS=6 ROUNDS=1 DURATION=10s bench/restart.sh 2GiB --fleet large --shipments 33000000 --references=false
+```
+
+| step | result | peak memory, MiB |
+|---|---|--:|
+| load | 206,000 objects/s | |
+| reassignments from 512 workers, on four shards each | 6,800 txn/s, p99 166 ms | 1,747 |
+| restart of all five after a kill | 4.1 s | 1,533 |
+| one reassignment at a time, after the page cache was dropped, while compactions ran | p50 7.7 ms, p99 57 ms | 1,536 |
+| rebuild of an emptied server, without other load | 14.1 s, or 344 MiB/s of files | 2,029 |
+
+### Reading the change feed
+
+Commit cc40037, on a [32-core machine](#one-machine) with five servers on 16 cores: the median (range) of three runs. The backlog is about 600,000 reassignments, of four changes and 2 KB each.
+`go run ./internal/testing/feedbench --partitions N [--consumer]` reads it in one process, with `GOGC=400`.
+
+| reader of a backlog | txn/s | servers' CPU |
+|---|--:|--:|
+| `qgraph changes` | 47,900 (43,900-48,100) | |
+| Go, whole feed | 93,000 (88,000-100,000) | 29 |
+| Go, 4 partitions | 209,000 (207,000-217,000) | 25 |
+| Go, a consumer with 8 partitions | 189,000 (186,000-203,000) | 38 |
+| Go, 16 partitions | 180,000 (165,000-184,000) | 60 |
+
+The next table offers 40,000 txn/s for 3 to 5 s (`bench regional --groups --hot-uniform --rate 40000`), beside `qgraph changes --consumer --follow`.
+That is about these servers' capacity, so the rows under 40,000 have misses.
+
+| in use | txn/s | servers' CPU | consumer's lag after 5 s |
+|---|--:|--:|--:|
+| none | 43,100 (40,000-45,500) | 334 | |
+| the change feed | 41,900 (33,400-42,200) | 358 | |
+| a consumer | 30,600 (22,800-41,000) | 435 | 2.5 to 3.1 s |
+| a consumer with 4 partitions | 27,300 (26,700-35,100) | 500 | 0.1 to 0.2 s |
+| previous values of every key, and no reader | 24,200 (23,500-26,300) | 550 | |
+
+So **give a consumer partitions at such rates**, leave CPU for it, and keep previous values only for the prefixes that need them. On five servers, more than four partitions only add work.
+
+### Continuous backup and restore
+
+`bench/backup.sh` on a [32-core machine](#one-machine): five servers on 20 cores, the driver on 8, and the readers on 4. **These are single runs**, of commit d716e9a.
+
+`continuous --groups` offers 40,000 txn/s for 6 s, and each row adds a feature. That rate saturates these servers, so the last three rows have misses, and show their capacity.
+
+| in use | txn/s | servers' CPU per commit, us | backup's CPU per commit, us | backup's highest lag |
+|---|--:|--:|--:|--:|
+| none | 41,800 | 348 | | |
+| the change feed | 39,300 | 393 | | |
+| a continuous backup to a directory | 36,600 | 430 | 24 | 1.1 s |
+| two indexes, both changed by each commit | 25,000 | 624 | 25 | 1.4 s |
+| a consumer with one partition, which lagged by 6 s | 22,300 | 714 | 29 | 1.3 s |
+
+On 30 machines (81e23616, one run), a backup, two indexes, a consumer with four partitions and a standby together raised the servers' CPU from 452 to 1,000, and lowered the rate to 24,300.
+The backup lagged by up to 3.9 s, and the consumer by 12 s.
+
+A backup that had been stopped caught up at 120,000 txn/s, on its 4 cores. A reassignment takes about 600 bytes in the archive.
+
+| `restore --groups --fleet large`: 2,270,000 objects | seconds | b69ded6 |
+|---|--:|--:|
+| no index | 13.5 | 20.9 |
+| two indexes on 2 million objects | 23.5 | 55.2 |
+
+The command itself takes 11 to 15 us of CPU per object. A larger cluster was not measured. The [journal](parallel-backup.md) has repeated runs of a smaller restore.
+
+### A standby with redo segments
+
+The large fleet with equally hot depots, offered 40,000 reassignments a second. The lag is that of `status`. The promotion follows a kill of the primary and the follower under load, and ends with a client's first commit.
+The fleet's invariants held in each promoted standby.
+
+| | txn/s | lag: median, maximum | promotion |
+|---|--:|--:|--:|
+| one machine (`bench/standby.sh`, a primary with F=0), median of three runs | about 40,000 | 1.1 s, 2.4 s | 1.1 to 3.1 s |
+| two clusters of 30 machines (81e23616), one run of 30 s | 40,000 | 3.9 s, 8.3 s | |
+| the same with two indexes, a backup and a consumer | 24,300 | 8 s, 15 s | 7.7 s |
+
+**A lag under 2 s at the peak is not reached on separate machines,** where it rose throughout the run. Seeding took 18 s there. The [journal](standby.md) has further runs.
+A planned switch of small clusters pauses writes for 1.1 to 1.4 s (`TestDrill` in `test/standby`).
+
+### Per-depot lists
+
+20,000 depots in groups, with an index that is [partitioned by depot](../docs/indexes.md#partitioning-by-a-field) and one on `words[]:nocase`, in a development build of this release. Five servers with TLS and all clients shared the 32 cores of a busy host.
+Each figure is the median of 21 or 15 calls in one run, directly after the import. A watch is timed until its first frame. The [journal](partitioning-by-field.md#each-call-on-2-and-20-million-objects) has the commands, and the same calls with range rights and a schema.
+
+| 2 million; 20 million objects | Go | TypeScript | HTTP | gRPC | command | function |
+|---|--:|--:|--:|--:|--:|--:|
+| An object by its key | 1.4; 4.4 | 6.1; 11 | 3.1; 5.3 | 2.9; 5.1 | 45; 61 | |
+| A depot's first 20 | 4.4; 12 | 9.3; 15 | 5.6; 12 | 6.5; 12 | 49; 76 | 6.7; 14 |
+| Sum of a depot's 91; 991 | 4.1; 8.2 | 7.2; 12 | 5.5; 12 | 5.2; 14 | 56; 76 | 6.2; 13 |
+| The first 20 with a word | 3.7; 13 | 7.1; 22 | 5.1; 16 | 5.4; 18 | 46; 80 | 6.1; 18 |
+| Live first 20 | 53; 95 | 59; 99 | 85; 97 | 99; 100 | 147; 147 | |
+| Live sum | 55; 88 | 58; 48 | 88; 99 | 51; 64 | 153; 145 | |
+| Live first 20 with their trucks | 93; 88 | 101; 108 | 97; 101 | 100; 94 | 153; 157 | |
+| JSON Patch of an indexed field | 4.0; 9.4 | 11; 20 | 6.7; 8.4 | 7.3; 9.9 | 48; 60 | 6.6; 8.8 |
+| Put that changes both indexes | 7.8; 11 | 9.5; 19 | 7.0; 12 | 7.2; 12 | 52; 63 | 7.5; 14 |
+
+The first search after the import took 0.9 s and 2.2 s. With 2 million objects, 30,000 different live lists of 20 opened in 5.0 s, on 60 clients.
+They raised the p99 of 3,000 reassignments a second from 28 to 90 ms, and a change reached its frame after 87 ms, or 135 at the p99.
+
+### Schemas and range rights
+
+Five servers with 128 shards and all clients shared 8 cores of a busy AMD EPYC, in development builds of this release.
+
+| [schemas](../docs/schemas.md), with values of 150 bytes | time |
+|---|--:|
+| The check of one value (`go test ./internal/base/schema -bench .`) | 14 µs |
+| The slowest of five costly checks just below the limit of steps | 0.31 s |
+| `import` of 200,000 objects without a schema, and with one; three alternating runs | 0.68 to 0.83 s; 0.90 to 0.93 s |
+| `schema check` and `schema set` of 600,000 objects; one run | 1.8 s; 5.3 s |
+
+30,000 live lists of 20,000 depots, on one index of 200,000 objects, in 3,000 TLS sessions, with 1,000 transfers a second. Each cell has the median and, in brackets, the p99, in milliseconds.
+
+| rights | first frame | from a transfer's start to its frame | query, 320 at once | read by key, 320 at once |
+|---|--:|--:|--:|--:|
+| [Ranges](../docs/security.md#ranges), three runs | 140 to 141 (247) | 95 to 104 (126 to 184) | 31 to 50 (97 to 150) | 13 to 19 (55 to 103) |
+| The whole prefix, two runs | 140 to 141 (245) | 96 to 97 (125 to 134) | 26 to 35 (83 to 108) | 8 to 11 (42 to 48) |
+
+Three further runs of those builds [stalled](handshake-storm.md); with the limit on TLS handshakes, none of five did. A session for each list did not fit on these cores, and has not been measured.
+
+```sh
+go build -o /tmp/qgraph ./cmd/qgraph && go -C bench build -o /tmp/rangerights ./rangerights
+bench/rangerights/run.sh /tmp/qgraph /tmp/rangerights -duration 5s -lists-per-session 10      # -prefix-right for the comparison
+```
+
+### Growth from 5 to 50 servers
+
+Commit b90b8991 grew from 5 servers to 50 in 50 s (two runs), all on one [32-core machine](#one-machine), under 2,000 reassignments a second. In the run that recorded latencies,
+the p99 was 34 ms during the growth and 10 ms after it. Before it, just after the load, it was 111 ms. No request failed, and no check.
+
+```sh
+go build -o bench/bin/ ./cmd/qgraph && cd bench
+go run ./rebalancing -qgraph bin/qgraph -servers 5 -bench-flags "--rate 2000" -steps idle:6,grow:45,idle:5
+```
+
+### Size of the cluster
+
+These are counts from the [simulator](../docs/testing.md#cost-of-a-commit), with one seed, and with servers that use no CPU time. No more than 120 real servers have run.
+Each server has 100 commits a second. One in ten is on three shards, and the others are on one.
+
+| between servers: messages, frames, bytes | 120 servers, 2,048 shards | 1,000 servers, 16,384 shards |
+|---|--:|--:|
+| per commit | 13.0, 8.6, 1,400 | 13.9, 9.6, 1,969 |
+| per idle server and second | 0, 39, 2,204 | 0, 39, 2,192 |
+| per server, in the second after a leader's replica starts to move | 7.3, 164, 11,200 | 7.0, 162, 11,000 |
+| per server, in the 3 s after another has crashed and returned | 280, 567, 46,300 | 220, 470, 39,100 |
+| per server and shard, at the first start | 3.7, 0.5, 112 | 3.5, 0.4, 99 |
+
+With the default 1,024 shards, no data and 600 commits a second, five simulated servers grew to 1,000 in 12 s. The p99 was 6.1 ms before and 6.5 ms meanwhile, and the slowest commit took 21 ms.

@@ -34,7 +34,7 @@ The transactions are reassignments, with 4.3 changes and 2 KB each. These are si
 
 Partitions that drift apart by more than the cache load a segment again: with 16, loading was still a third of the servers' time. One request for all partitions of a client would avoid that, and is the next thing to try.
 
-On a quiet machine four partitions read 209,000 transactions a second ([figures](../docs/performance.md#reading-the-change-feed)). **The target was 400,000.** The servers then used about 5 of their 16 cores, so the limit is
+On a quiet machine four partitions read 209,000 transactions a second ([figures](earlier-figures.md#reading-the-change-feed)). **The target was 400,000.** The servers then used about 5 of their 16 cores, so the limit is
 the one reading process or the latency of a fetch; I did not separate those. A consumer without partitions still falls behind at 40,000 a second: it has one batch of 1 MiB, about 500 of these transactions, per stored acknowledgement.
 
 ## Cost on the commit path

@@ -26,7 +26,7 @@ A network card carries tenfold growth, so the first two buy little beyond 9% of 
 A range is sized by the commit time that the last 2 MiB took. I kept uploads in order: after a crash, a hole among parallel uploads cannot be told from a lost file, and `--as-of latest` would fail.
 I had guessed 150 bytes per transaction, and one connection. With 600, a file's parts go to S3 in parallel. That was tested against a mock and SeaweedFS, and not timed.
 
-The [figures](../docs/performance.md#continuous-backup-and-restore) are from one run. The command takes 24 us per transaction, so 400,000 txn/s would need ten cores. That rate was not run, and the command was not profiled.
+The [figures](earlier-figures.md#continuous-backup-and-restore) are from one run. The command takes 24 us per transaction, so 400,000 txn/s would need ten cores. That rate was not run, and the command was not profiled.
 
 ## The cut of a full backup
 

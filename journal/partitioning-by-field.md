@@ -56,12 +56,12 @@ The CPU time with lists includes opening them, and comparing each with a view.
 | Commit p99 beside them, ms | 42, 21, 6.0 | 3.5, 5.1, 12 |
 | Server CPU with them, s | 49, 50, 40 | 16, 16, 21 |
 
-The price is a query of all depots, which asks 1,024 shards, and cannot be watched. [Performance](../docs/performance.md#per-depot-lists) has the figures for 20,000 depots.
+The price is a query of all depots, which asks 1,024 shards, and cannot be watched. [Another file](earlier-figures.md#per-depot-lists) has the figures for 20,000 depots.
 
 ## 20 million objects
 
 Two attempts were ended by a timeout of 270 s, before the import's 312 s. In a third on the same machine, all five servers exited after 11.9 million rows, and their logs were lost. A full disk would explain that:
-a run takes 34 GB, a like machine had 79 GB free, and the first two may have left their data. That is not confirmed. A fourth, on a fresh machine, finished and gave the [figures](../docs/performance.md#per-depot-lists).
+a run takes 34 GB, a like machine had 79 GB free, and the first two may have left their data. That is not confirmed. A fourth, on a fresh machine, finished and gave the [figures](earlier-figures.md#per-depot-lists).
 
 ## The first query after an import
 

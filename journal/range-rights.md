@@ -50,7 +50,7 @@ The front end now reads the body before a counter and validates it afterwards, a
 
 ## Scale
 
-[30,000 lists](../docs/performance.md#schemas-and-range-rights) were as fast as with a prefix right, within the spread of the runs. A read by key is slower, by its added round trip.
+[30,000 lists](earlier-figures.md#schemas-and-range-rights) were as fast as with a prefix right, within the spread of the runs. A read by key is slower, by its added round trip.
 The first plan, a Go client for each list, never finished opening them on 8 cores: the generator took over half of those, probably because each client ticks every 25 ms. Ten lists per session fit, though 3 of 8 runs stalled, with either kind of right.
 The cause was a [storm of handshakes](handshake-storm.md).
 

@@ -32,7 +32,7 @@ a failover is one election per shard, and an untagged scan asks every shard. Eve
 ## The decision
 
 The default stays 1,024, because the premise was wrong. 1,024 shards do use 1,000 servers: each has five or six replicas and leads one shard, except for 24 that lead two. At ten times the peak a shard has 390 commits a second,
-about what one of 120 servers leads at the peak. The simulator grows such a cluster from 5 servers to 1,000 under load ([figures](../docs/performance.md#size-of-the-cluster)), and existing clusters need no step.
+about what one of 120 servers leads at the peak. The simulator grows such a cluster from 5 servers to 1,000 under load ([figures](earlier-figures.md#size-of-the-cluster)), and existing clusters need no step.
 
 The price is the uneven leadership: those 24 servers saturate first, and the successor of a failed leader doubles its load. A cluster that is planned for over 500 servers should be created with 4,096 shards.
 Beyond 1,024 servers the default gains no further leader, and only a restore changes it. No run on real machines has tested any of this.

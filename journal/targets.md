@@ -1,6 +1,6 @@
 # Every target, met or missed
 
-The figures are of 7f7a50ca unless stated. [Performance](../docs/performance.md) has their methods. **No target on throughput or on the peak is met as a whole.**
+The figures are of 7f7a50ca unless stated. [Another file](earlier-figures.md#7f7a50ca) has their methods. **No target on throughput or on the peak is met as a whole.**
 
 | | target | result | verdict |
 |---|---|---|---|

@@ -1,0 +1,7 @@
+# A Python view of several busy queries starves (open)
+
+- **Found by** a model-run test of 65449ab that followed the manual as a new user.
+- **Symptom.** At 160 reassignments a second, one `view` of 20 depots' sums failed after 10 s, because a condition did not hold. Two lists of a depot took 9.4 s.
+- **Likely cause.** Python reads in separate HTTP requests, validates them all at the end, and takes no lock. So each run needs a period without a write to any of those ranges.
+- **Options.** None was tried, and the case was not run again.
+- **Test.** None.
