@@ -6,14 +6,14 @@ and from whether its test is still expected to fail. It ran no reproduction agai
 | harm | fixed | tried and failed, or no fix possible | not reached | all |
 |---|--:|--:|--:|--:|
 | [Lost or doubled data](#lost-or-doubled-data) | 30 | 8 | 5 | 43 |
-| [Wrong answers](#wrong-answers) | 24 | 7 | 6 | 37 |
-| [Leaks and rights](#leaks-and-rights) | 11 | 2 | 7 | 20 |
+| [Wrong answers](#wrong-answers) | 25 | 7 | 5 | 37 |
+| [Leaks and rights](#leaks-and-rights) | 12 | 2 | 6 | 20 |
 | [Outages and hangs](#outages-and-hangs) | 44 | 7 | 32 | 83 |
 | [Memory](#memory) | 4 | 4 | 3 | 11 |
-| [Needless refusals and overload](#needless-refusals-and-overload) | 16 | 10 | 12 | 38 |
+| [Needless refusals and overload](#needless-refusals-and-overload) | 17 | 10 | 11 | 38 |
 | [Slowness](#slowness) | 11 | 3 | 22 | 36 |
-| [Operation and status](#operation-and-status) | 16 | 2 | 15 | 33 |
-| **All** | **156** | **43** | **102** | **301** |
+| [Operation and status](#operation-and-status) | 18 | 2 | 13 | 33 |
+| **All** | **161** | **43** | **97** | **301** |
 
 - **Tried and failed:** an attempt after 65449ab is recorded. It was undone, or the bug remains in a milder form.
 - **No fix possible:** the file argues that two situations which need different results cannot be told apart, or that a released program has the bug.
@@ -95,6 +95,7 @@ and from whether its test is still expected to fail. It ran no reproduction agai
 | An HTTP traversal was denied for a key beyond its limit. | [fixed](traversal-denied-beyond-its-limit.md) |
 | An unreleased resumption of watches could show half of a transaction, or miss changes. | [fixed](watches-at-a-new-leader.md#a-wrong-frame-on-the-way) |
 | The sequencer kept keys in a released buffer. | [fixed](call-batches-kept-too-much.md) |
+| The list called an index suspended 0.1 s before it was. | [fixed](suspension-is-listed-early.md) |
 | A function's package-level counter or constant seed repeats its IDs. | [tried and failed](package-level-counters.md) |
 | `ModifyJSON` keeps an unknown name when its nonzero value is assigned. | [tried and failed](modify-json-unread-values.md) |
 | Python misses a signal handler that hides its frame and uninstalls itself. | [tried and failed](python-swallowed-a-signal.md) |
@@ -106,7 +107,6 @@ and from whether its test is still expected to fail. It ran no reproduction agai
 | Different lone surrogates compare equal under a schema. | [not reached](schemas-misjudged-values.md#open) |
 | An unwritten object has its lower version again after a switch back. | [not reached](numbers-across-promotions.md#what-remains) |
 | After a promotion with a slow clock, new cursors may sort before lost ones. | [not reached](numbers-across-promotions.md#what-remains) |
-| A suspended index answers for 0.1 s after the list shows its suspension. | [not reached](suspension-is-listed-early.md) |
 | Until its replacement is built, a `:nocase` index can order Cherokee values wrongly. | [not reached](migration-of-defective-indexes.md) |
 
 ## Leaks and rights
@@ -124,10 +124,10 @@ and from whether its test is still expected to fail. It ran no reproduction agai
 | Under Object Lock, expired changes were never deleted. | [fixed](object-lock-kept-every-change.md) |
 | Deleted values stayed in the registry of indexes. | [fixed](deleted-values-in-the-registry.md) |
 | Pebble's manifests kept erased keys. | [fixed](manifest-kept-erased-keys.md) |
+| Each Kubernetes node got every server's private key. | [fixed](kubernetes-keys.md) |
 | A range right leaks by timing that a key is being written. | [no fix possible](four-limits-of-rights-and-content.md) |
 | A flood of connections can delay new ones. | [no fix possible](admitted-limits-that-stay.md) |
 | A revoked administrator can promote a fenced cluster. | [not reached](standby-limits-that-stay.md) |
-| Each Kubernetes node gets every server's private key. | [not reached](backup-and-deployment-limits.md) |
 | Revocations and changes of roles fail while the metadata's shard is down. | [not reached](admitted-limits-that-stay.md)\* |
 | A reader can delay each write of a key by seconds. | [not reached](four-limits-of-rights-and-content.md) |
 | An annotation is unverified, and every reader of one of its keys sees it. | [not reached](four-limits-of-rights-and-content.md) |
@@ -258,6 +258,7 @@ and from whether its test is still expected to fail. It ran no reproduction agai
 | The new shares of memory let slow clients block others. | [fixed](slow-clients-blocked-others.md) |
 | With only a read right, Python could not call a function. | [fixed](python-reader-could-not-call.md) |
 | Python repeated a request of over 32 MiB. | [fixed](python-repeated-an-oversized-request.md) |
+| A call on a paused server failed as too large. | [fixed](paused-call-is-too-large.md) |
 | An overload keeps under 85% of the capacity, and its first refusals take a second or more. | [tried and failed](slow-first-refusals.md) |
 | Hundreds of small clients get some refusals only late. | [tried and failed](slow-first-refusals.md#open) |
 | A hot object's queue mistakes a slow spell for an overload. It is four times rarer. | [tried and failed](hot-queue-mistakes-a-slow-spell.md) |
@@ -277,7 +278,6 @@ and from whether its test is still expected to fail. It ran no reproduction agai
 | Hot objects refuse transactions right after their load. | [not reached](cold-start.md) |
 | Before Linux 6.15, a packet loss of 1% overloads a cluster. | [not reached](failover.md#loss) |
 | Transfers that read under two locks starve. | [not reached](performance-cliffs.md#still-open) |
-| A call on a paused server fails as too large. | [not reached](paused-call-is-too-large.md) |
 | Requests that wait for a leader share one budget across shards. | [not reached](admission.md#open) |
 | A gRPC client with its default limit cannot read a result of over 4 MiB. | [not reached](grpc-default-message-limit.md) |
 
@@ -342,6 +342,8 @@ and from whether its test is still expected to fail. It ran no reproduction agai
 | Empty pages of a listing counted as a stall. | [fixed](empty-pages-counted-as-a-stall.md) |
 | One row that a schema refused ended an import. | [fixed](import-ended-at-a-refused-row.md) |
 | An HTTP call panicked on a failed patch. | [fixed](http-call-panicked-on-a-failed-patch.md) |
+| A server that missed an `unrevoke` called the name revoked. | [fixed](missed-unrevoke.md) |
+| On Kubernetes, renewed certificates needed a restart. | [fixed](kubernetes-keys.md) |
 | A copy of an archive at the same path on another machine shares its consumer. | [no fix possible](copied-archive-shared-its-consumer.md) |
 | Malformed content of an early release fails scans until it is overwritten. | [no fix possible](four-limits-of-rights-and-content.md) |
 | `--as-of` refuses a time within any shard's outage of over 9 s. | [not reached](weakened-promises.md) |
@@ -351,14 +353,12 @@ and from whether its test is still expected to fail. It ran no reproduction agai
 | A stored `meta/core` schema with a cycle refuses every write. | [not reached](schemas-misjudged-values.md#open) |
 | An import with rights to a prefix causes denied requests. | [not reached](open-bugs-of-imports-and-upgrades.md) |
 | An import that swaps unique values through a deletion is refused. | [not reached](open-bugs-of-imports-and-upgrades.md) |
-| A server that missed an `unrevoke` calls the name revoked. | [not reached](open-bugs-of-imports-and-upgrades.md) |
 | A directory of 141b739 is migrated although no member answers. | [not reached](open-bugs-of-imports-and-upgrades.md) |
 | Only the log says that too much metadata blocks an upgrade. | [not reached](open-bugs-of-imports-and-upgrades.md) |
 | `can-stop` counts a hung disk for 5 s, and while its server is idle. | [not reached](hung-disk-counts-as-working.md) |
 | With more than F invalid certificates, a drain waits. | [not reached](expired-certificate-stops-the-controller.md) |
 | A function with protobuf and `net/http` no longer loads with 256 MiB. | [not reached](eased-tests-of-the-release.md#tests-that-ci-skips) |
 | A stored function whose `init` reads the clock fails after the upgrade from b69ded6. | [not reached](seeded-generators-in-functions.md) |
-| On Kubernetes, renewed certificates need a restart. | [not reached](identity-provider-keys.md) |
 
 ## Not counted
 
