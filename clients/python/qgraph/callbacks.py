@@ -1,5 +1,6 @@
 """Checks of what the application's functions return and raise."""
 
+import _signal  # type: ignore[import-not-found]
 import functools
 import inspect
 import itertools
@@ -12,6 +13,7 @@ from multiprocessing.pool import AsyncResult
 from types import CodeType, FrameType
 from typing import Any
 
+_SIGNAL_NUMBERS = tuple(map(int, signal.valid_signals()))
 _CONTAINER_TYPES: tuple[Any, ...] = (list, tuple, set, frozenset, deque, dict)
 
 
@@ -50,20 +52,33 @@ def _has_succeeded(value: object) -> bool:
     return isinstance(value, AsyncResult) and value.ready() and value.successful()
 
 
-def is_from_signal_handler(error: BaseException) -> bool:
-    """Report whether a signal handler has raised error, which may have any type, such as a socket's TimeoutError."""
+def list_signal_handlers() -> list[object]:
+    """Return the installed handler of each signal. signal.getsignal converts each to an enum, and takes 20 times as long."""
+    return list(map(_signal.getsignal, _SIGNAL_NUMBERS))
+
+
+def is_from_signal_handler(error: BaseException, earlier_handlers: list[object]) -> bool:
+    """Report whether a signal handler has raised error, which may have any type, such as a socket's TimeoutError.
+
+    earlier_handlers is from list_signal_handlers before the failed operation, because a handler may uninstall itself.
+    """
     frames = (frame for frame, _ in traceback.walk_tb(error.__traceback__))
-    return any(_is_handler_call(caller, callee) for caller, callee in itertools.pairwise(frames))
+    handlers = [*zip(_SIGNAL_NUMBERS * 2, earlier_handlers + list_signal_handlers(), strict=True)]
+    codes = [(number, _find_code(handler)) for number, handler in handlers if callable(handler)]
+    return any(
+        _is_handler_call(caller, callee, [number for number, code in codes if code is callee.f_code])
+        for caller, callee in itertools.pairwise(frames)
+    )
 
 
-def _is_handler_call(caller: FrameType, callee: FrameType) -> bool:
-    """Report whether callee has the interrupted frame as an argument, or has deleted an argument and is an installed handler."""
+def _is_handler_call(caller: FrameType, callee: FrameType, handled_numbers: list[int]) -> bool:
+    """Report whether callee has the interrupted frame or one of handled_numbers as an argument, or handles a signal and has deleted one."""
     names, variadic_name, _, values = inspect.getargvalues(callee)
     variadic = values.get(variadic_name or "")
-    if any(argument is caller for argument in (*map(values.get, names), *(variadic if isinstance(variadic, tuple) else ()))):
+    arguments = (*map(values.get, names), *(variadic if isinstance(variadic, tuple) else ()))
+    if any(argument is caller or (isinstance(argument, int) and argument in handled_numbers) for argument in arguments):
         return True
-    has_deleted_argument = any(name and name not in values for name in (*names, variadic_name))
-    return has_deleted_argument and any(_find_code(signal.getsignal(number)) is callee.f_code for number in signal.valid_signals())
+    return bool(handled_numbers) and any(name and name not in values for name in (*names, variadic_name))
 
 
 def _find_code(handler: object) -> CodeType | None:

@@ -8,7 +8,7 @@ from collections.abc import Callable, Generator, Sequence
 from dataclasses import dataclass
 from typing import Any, Self, TypeVar, cast
 
-from .callbacks import is_from_signal_handler, require_completion
+from .callbacks import is_from_signal_handler, list_signal_handlers, require_completion
 from .consumer import CommittedTransaction, run_worker
 from .errors import PendingError, QGraphError
 from .objects import Message, copy_request, decode_content, encode_content
@@ -146,6 +146,7 @@ class Client:
         self, function: Callable[[Transaction], Result], transaction: Transaction, annotation: str, deadline: float
     ) -> tuple[Result | None, QGraphError | None]:
         """Return the result of function, and the conflict that requires a rerun, if any."""
+        handlers = list_signal_handlers()
         try:
             result = function(transaction)
             require_completion("function", result, may_be_lazy=transaction._is_read_only)
@@ -153,7 +154,7 @@ class Client:
             request = transaction._finish(discards_writes=False)
         except Exception as error:
             request = transaction._finish(discards_writes=True)
-            if is_from_signal_handler(error):
+            if is_from_signal_handler(error, handlers):
                 raise
             # The reads of a run can be from different states, so an exception counts only if they were consistent.
             if conflict := self._find_conflict(request, "", deadline):

@@ -4,7 +4,7 @@ import http.client
 import json
 import socket
 
-from .callbacks import is_from_signal_handler
+from .callbacks import is_from_signal_handler, list_signal_handlers
 
 
 class Connection(http.client.HTTPConnection):
@@ -12,13 +12,14 @@ class Connection(http.client.HTTPConnection):
 
     def connect(self) -> None:
         host, entries = self.host, socket.getaddrinfo(self.host, self.port, type=socket.SOCK_STREAM)
+        handlers = list_signal_handlers()
         try:
             for entry in entries:
                 self.host, _ = socket.getnameinfo(entry[4], socket.NI_NUMERICHOST | socket.NI_NUMERICSERV)  # with an IPv6 scope
                 try:
                     return super().connect()
                 except OSError as error:
-                    if entry is entries[-1] or not is_connection_error(error):
+                    if entry is entries[-1] or not is_connection_error(error, handlers):
                         raise
         finally:
             self.host = host
@@ -28,7 +29,7 @@ class TLSConnection(http.client.HTTPSConnection, Connection):
     """Runs Connection.connect, and then the handshake, which verifies the host's name."""
 
 
-def is_connection_error(error: BaseException) -> bool:
+def is_connection_error(error: BaseException, earlier_handlers: list[object]) -> bool:
     """Report whether error is that of a failed connection, or of a truncated response."""
     is_possible = isinstance(error, OSError | http.client.HTTPException | json.JSONDecodeError | UnicodeDecodeError)
-    return is_possible and not is_from_signal_handler(error)
+    return is_possible and not is_from_signal_handler(error, earlier_handlers)

@@ -15,6 +15,7 @@ from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from urllib.parse import SplitResult, urlsplit
 
+from .callbacks import list_signal_handlers
 from .connections import Connection, TLSConnection, is_connection_error
 from .errors import ConnectError, NoResponseError, QGraphError, UnknownOutcomeError, parse_error
 from .forks import delay_forks
@@ -219,11 +220,12 @@ class Transport:
     @contextlib.contextmanager
     def _close_on_error(self, index: int, connection: http.client.HTTPConnection) -> Iterator[None]:
         """Close connection if the block raises an exception. If the connection has failed, raise NoResponseError instead."""
+        handlers = list_signal_handlers()
         try:
             yield
         except BaseException as cause:
             connection.close()
-            if not is_connection_error(cause):
+            if not is_connection_error(cause, handlers):
                 raise
             self.leave_server(index, is_silent=isinstance(cause, TimeoutError))
             raise NoResponseError("unavailable", f"no complete response from {self._urls[index].geturl()}: {cause!r}") from cause

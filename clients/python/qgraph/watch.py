@@ -7,6 +7,7 @@ import time
 from collections.abc import Generator
 from dataclasses import dataclass
 
+from .callbacks import list_signal_handlers
 from .connections import is_connection_error
 from .errors import QGraphError, parse_error
 from .objects import Message, Object, Totals, decode_object, decode_totals
@@ -57,6 +58,7 @@ def _read_stream(transport: Transport, request: Message) -> Generator[Frame, Non
     server_index, response = transport.open_stream("watch", request, _SILENCE_SECONDS)
     with response:
         error = QGraphError("unavailable", "the server has ended the watch")
+        handlers = list_signal_handlers()
         try:
             for line in response:
                 if line.isspace() or not line.endswith(b"\n"):  # a heartbeat, or the truncated end of the stream
@@ -66,10 +68,11 @@ def _read_stream(transport: Transport, request: Message) -> Generator[Frame, Non
                     error = parse_error(message["error"])
                     break
                 yield _decode_frame(message)
+                handlers = list_signal_handlers()
                 if process_id != os.getpid():
                     return
         except Exception as cause:
-            if not is_connection_error(cause):
+            if not is_connection_error(cause, handlers):
                 raise
             error, connection_error = QGraphError("unavailable", f"the watch's connection has failed: {cause!r}"), cause
     transport.leave_server(server_index, is_silent=isinstance(connection_error, TimeoutError))

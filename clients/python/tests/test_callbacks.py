@@ -6,7 +6,7 @@ import unittest
 from collections import deque
 from concurrent.futures import Future
 
-from qgraph.callbacks import is_from_signal_handler, require_completion
+from qgraph.callbacks import is_from_signal_handler, list_signal_handlers, require_completion
 
 
 def raise_timeout(signal_number, frame):
@@ -30,7 +30,8 @@ class CallbacksTest(unittest.TestCase):
 
     def is_handler_recognized(self, handler):
         self.addCleanup(signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, handler))
-        return is_from_signal_handler(self.catch_timeout(signal.raise_signal, signal.SIGUSR1))
+        handlers = list_signal_handlers()
+        return is_from_signal_handler(self.catch_timeout(signal.raise_signal, signal.SIGUSR1), handlers)
 
     def test_check_of_a_result_calls_no_method_of_a_subclass(self):
         def fail_test(_):
@@ -42,11 +43,10 @@ class CallbacksTest(unittest.TestCase):
             self.assertRaises(TypeError, require_completion, "function", subclass({Future(): 1}))
 
     def test_signal_handler_may_delete_its_arguments(self):
-        self.assertFalse(is_from_signal_handler(self.catch_timeout(raise_timeout, 1, None)))
+        self.assertFalse(is_from_signal_handler(self.catch_timeout(raise_timeout, 1, None), list_signal_handlers()))
         for handler in raise_timeout, functools.partial(raise_timeout), TimeLimit(), TimeLimit().__call__:
             self.assertTrue(self.is_handler_recognized(handler), handler)
 
-    @unittest.expectedFailure  # see docs/known-issues.md
     def test_signal_handler_may_delete_its_arguments_and_uninstall_itself(self):
         def raise_once(signal_number, frame):
             del signal_number, frame
@@ -54,3 +54,12 @@ class CallbacksTest(unittest.TestCase):
             raise TimeoutError
 
         self.assertTrue(self.is_handler_recognized(raise_once))
+
+    def test_signal_handler_may_overwrite_its_frame_argument(self):
+        def walk_stack(signal_number=None, frame=None):
+            while frame:
+                frame = frame.f_back
+            raise TimeoutError
+
+        self.assertTrue(self.is_handler_recognized(walk_stack))
+        self.assertFalse(is_from_signal_handler(self.catch_timeout(walk_stack), list_signal_handlers()))
