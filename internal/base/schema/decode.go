@@ -8,6 +8,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/tidwall/gjson"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wtf8"
 )
 
 // The limits of a value. The library computes with exact fractions, so 1e999999999 would take gigabytes.
@@ -52,6 +54,8 @@ func (d *decoder) decode(value gjson.Result) any {
 		d.refuse("it has over %d levels", maxDepth)
 	case value.Type == gjson.Number:
 		return d.decodeNumber(value.Raw)
+	case value.Type == gjson.String:
+		return decodeString(value)
 	case value.IsArray():
 		elements := []any{}
 		value.ForEach(func(_, element gjson.Result) bool {
@@ -61,11 +65,12 @@ func (d *decoder) decode(value gjson.Result) any {
 		return elements
 	case value.IsObject():
 		members := map[string]any{}
-		value.ForEach(func(name, member gjson.Result) bool {
-			if _, isRepeated := members[name.Str]; isRepeated { // decoders differ in which one they take
-				d.err = &Violation{formatPointer(d.path), fmt.Sprintf("it has the member %.100q twice", name.Str), "it has a member twice"}
+		value.ForEach(func(quotedName, member gjson.Result) bool {
+			name := decodeString(quotedName)
+			if _, isRepeated := members[name]; isRepeated { // decoders differ in which one they take
+				d.err = &Violation{formatPointer(d.path), fmt.Sprintf("it has the member %.100q twice", name), "it has a member twice"}
 			} else {
-				members[name.Str] = d.decodeChild(name.Str, member)
+				members[name] = d.decodeChild(name, member)
 			}
 			return d.err == nil
 		})
@@ -74,6 +79,14 @@ func (d *decoder) decode(value gjson.Result) any {
 		return value.Value()
 	}
 	return nil
+}
+
+// decodeString keeps lone surrogates apart, for which value.Str has U+FFFD.
+func decodeString(value gjson.Result) string {
+	if strings.Contains(value.Str, "\uFFFD") {
+		return wtf8.Unquote(value.Raw)
+	}
+	return value.Str
 }
 
 func (d *decoder) decodeChild(name string, child gjson.Result) any {

@@ -140,7 +140,6 @@ func compileStrictly(document any, declaredNames map[string]bool) (*jsonschema.S
 			delete(source, "$schema")
 			hasOtherDialect = true
 		}
-		clampLimits(s, source)
 		for name := range s.Properties {
 			declaredNames[pointerEscaper.Replace(name)] = true
 		}
@@ -153,6 +152,7 @@ func compileStrictly(document any, declaredNames map[string]bool) (*jsonschema.S
 		return extension, nil
 	}
 	compiler.RegisterVocabulary(&jsonschema.Vocabulary{URL: "qgraph:///vocabulary", Compile: visitSubschema})
+	compiler.RegisterVocabulary(&jsonschema.Vocabulary{URL: "qgraph:///limits", Compile: compileLimits})
 	compiler.AssertVocabs()
 	root, err := compileDocument(compiler, document)
 	if hasOtherDialect {
@@ -167,6 +167,14 @@ func compileStrictly(document any, declaredNames map[string]bool) (*jsonschema.S
 		}
 	}
 	return root, err
+}
+
+func compileLimits(context *jsonschema.CompilerContext, source map[string]any) (extension jsonschema.SchemaExt, _ error) {
+	s := context.Enqueue(nil)
+	if clampLimits(s, source); s.MinLength != nil || s.MaxLength != nil {
+		s.MinLength, s.MaxLength, extension = nil, nil, lengthLimits{s.MinLength, s.MaxLength}
+	}
+	return extension, nil
 }
 
 // clampLimits corrects the limits of s that the library has truncated to an int. No value has that many parts.
@@ -186,6 +194,7 @@ func clampLimits(s *jsonschema.Schema, source map[string]any) {
 type pattern struct {
 	*regexp.Regexp
 	instructionCount int
+	hasLoneSurrogate bool
 }
 
 // newPatternCompiler returns a compiler for one document, which checks formats and measures patterns.
@@ -197,15 +206,20 @@ func newPatternCompiler() *jsonschema.Compiler {
 		if known := patterns[text]; known != nil {
 			return known, nil
 		}
-		parsed, err := syntax.Parse(text, syntax.Perl)
+		source := escapeLoneSurrogates(text)
+		parsed, err := syntax.Parse(source, syntax.Perl)
+		if err != nil { // 65449ab read each as U+FFFD, and so accepted a range that ends below its start
+			source = strings.ToValidUTF8(text, "\uFFFD")
+			parsed, err = syntax.Parse(source, syntax.Perl)
+		}
 		if err != nil {
 			return nil, err
 		}
-		compiled := &pattern{instructionCount: countInstructions(parsed)}
+		compiled := &pattern{instructionCount: countInstructions(parsed), hasLoneSurrogate: source != text}
 		if instructionCount += compiled.instructionCount; instructionCount > maxPatternInstructions {
 			return nil, fmt.Errorf("the patterns have over %d instructions", maxPatternInstructions)
 		}
-		compiled.Regexp, err = regexp.Compile(text)
+		compiled.Regexp, err = regexp.Compile(source)
 		patterns[text] = compiled
 		return compiled, err
 	})

@@ -230,8 +230,30 @@ func TestOtherDialectIsRefusedAndDisablesNoStoredKeyword(t *testing.T) {
 	mustCompile(t, `{"$schema": "https://json-schema.org/draft/2020-12/schema", "properties": {"$schema": {"const": {`+core+`}}}}`)
 }
 
-func TestDifferentLoneSurrogatesAreUniqueItems(t *testing.T) {
-	knownbug.ExpectFailure(t, mustCompile(t, `{"uniqueItems": true}`).Check(`["\ud800", "\ud801"]`, new(MaxValueSteps)))
+func TestLoneSurrogateIsOneCharacterThatEqualsNoOther(t *testing.T) {
+	for _, test := range []struct{ document, valid, invalid string }{
+		{`{"uniqueItems": true}`, `["\ud800", "\ud801", "\ufffd", "\ud800\u0041"]`, `["\ud800", "\uD800"]`},
+		{`{"const": "\ud800"}`, `"\uD800"`, `"\ud801"`},
+		{`{"enum": ["\ufffd", "\udc00"]}`, `"\udc00"`, `"\ud800"`},
+		{`{"required": ["\ud800"]}`, `{"\ud800": 1, "\ud801": 1}`, `{"\ud801": 1}`},
+		{`{"properties": {"\ud800": {"$ref": "#/$defs/\ud801"}}, "$defs": {"\ud801": false}}`, `{"\ud801": 1}`, `{"\ud800": 1}`},
+		{`{"maxLength": 2}`, `"\ud800\ud83d\ude00"`, `"\ud800\u0041b"`},
+		{`{"propertyNames": {"minLength": 2}}`, `{"\ud800é": 1}`, `{"\ud800": 1}`},
+		{`{"pattern": "^.$"}`, `"\ud800"`, `"\ud800\ud800"`},
+		{`{"pattern": "^\ud800$"}`, `"\ud800"`, `"\ufffd"`},
+		{`{"pattern": "^\\\\Q\\Q.\ud800.\\E$"}`, `"\\Q.\ud800."`, `"\\Q.\ud801."`},
+		{`{"pattern": "^[^\ud800-\udfff]*$"}`, `"\ufffd"`, `"a\udabc"`},
+		{`{"pattern": "^[\udfff-\ud800a]$"}`, `"a"`, `"b"`},
+		{`{"patternProperties": {"\ud800": false}}`, `{"\ud801": 1}`, `{"a\ud800": 1}`},
+		{`{"format": "json-pointer"}`, `"/\ud800"`, `"\ud800"`},
+	} {
+		set := CompileSet(&wire.Schema{Document: test.document})
+		for value, isValid := range map[string]bool{test.valid: true, test.invalid: false} {
+			if _, violation, _ := set.CheckValue("key", value, new(MaxValueSteps)); isValid != (violation == nil) {
+				t.Errorf("%s gives %v for %s, expected valid=%t", test.document, violation, value, isValid)
+			}
+		}
+	}
 }
 
 // Its dialect ignores "allOf", so 65449ab saw no cycle.

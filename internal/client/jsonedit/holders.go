@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strconv"
 	"unicode/utf8"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wtf8"
 )
 
 // holderFiller fills the holders in a value that has just been decoded.
@@ -178,7 +180,7 @@ func visitChildren(
 			keyByName[name] = key
 			if !utf8.ValidString(name) { // its encoding has U+FFFD for each invalid byte
 				quoted, _ := json.Marshal(name) // a string has no error
-				keyByName[unquoteString(string(quoted))] = key
+				keyByName[wtf8.Unquote(string(quoted))] = key
 			}
 		}
 	}

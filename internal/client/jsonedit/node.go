@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wtf8"
 )
 
 // node is an editable JSON value. A container is split into its children when an edit first enters it.
@@ -56,7 +58,7 @@ func (n *node) getString(name string) (string, error) {
 	if !found || !strings.HasPrefix(member.text, `"`) {
 		return "", fmt.Errorf("the operation has no string member %q", name)
 	}
-	return unquoteString(member.text), nil
+	return wtf8.Unquote(member.text), nil
 }
 
 func (n *node) findDescendant(tokens []string) (descendant *node, err error) {
@@ -102,7 +104,7 @@ func (n *node) addChild(token string, child *node) (err error) {
 		existing.replaceValue(child)
 		return nil
 	case n.members != nil:
-		child.quotedName, n.members[token] = quoteString(token), child
+		child.quotedName, n.members[token] = wtf8.Quote(token), child
 	case token != "-":
 		if index, err = n.parseIndex(token, len(n.children)); err != nil {
 			return err
@@ -125,7 +127,7 @@ func (n *node) equals(other *node, maxDepth int) (bool, error) {
 	case n.text[0] != other.text[0]:
 		return false, nil
 	case n.text[0] == '"':
-		return unquoteString(n.text) == unquoteString(other.text), nil
+		return wtf8.Unquote(n.text) == wtf8.Unquote(other.text), nil
 	case !isContainer(n.text):
 		return true, nil // true, false and null differ in their first byte
 	case maxDepth == 0:
@@ -140,7 +142,7 @@ func (n *node) equals(other *node, maxDepth int) (bool, error) {
 	for index, child := range other.children {
 		counterpart := n.children[index]
 		if n.members != nil {
-			counterpart = n.members[unquoteString(child.quotedName)]
+			counterpart = n.members[wtf8.Unquote(child.quotedName)]
 		}
 		if counterpart == nil {
 			return false, nil

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/wtf8"
 	"github.com/dalmoor-freight/qgraph/internal/client/fastjson"
 )
 
@@ -33,7 +34,7 @@ func describeValue(text string) string {
 func splitItems(text string) []item {
 	items := make([]item, 0, 4)
 	fastjson.VisitItems(text, func(quotedName, value string) {
-		items = append(items, item{quotedName, unquoteString(quotedName), value})
+		items = append(items, item{quotedName, wtf8.Unquote(quotedName), value})
 	})
 	return items
 }
@@ -118,7 +119,7 @@ func isSameScalar(first, second string) bool {
 	if !strings.HasPrefix(first, `"`) || !strings.HasPrefix(second, `"`) {
 		return first == second
 	}
-	first, second = unquoteString(first), unquoteString(second)
+	first, second = wtf8.Unquote(first), wtf8.Unquote(second)
 	return first == second || normalizeTime(first) == normalizeTime(second)
 }
 

@@ -1,4 +1,5 @@
-package jsonedit
+// Package wtf8 converts JSON strings without loss. As in WTF-8, a lone surrogate has the three bytes of its code point.
+package wtf8
 
 import (
 	"encoding/json"
@@ -9,9 +10,9 @@ import (
 	"unicode/utf8"
 )
 
-// unquoteString returns the content of a string. Unlike encoding/json, it gives each lone surrogate its own three bytes
-// instead of those of U+FFFD, as WTF-8 does. So exactly the spellings of one string compare equal.
-func unquoteString(quoted string) string {
+// Unquote returns the content of a string. Unlike encoding/json, it gives each lone surrogate its own three bytes
+// instead of those of U+FFFD. So exactly the spellings of one string compare equal.
+func Unquote(quoted string) string {
 	if quoted == "" {
 		return ""
 	}
@@ -50,13 +51,13 @@ func parseCodeUnit(text string) rune {
 	return rune(unit)
 }
 
-// quoteString is the inverse of unquoteString, for a text that was valid UTF-8.
-func quoteString(content string) string {
+// Quote is the inverse of Unquote, for a text that was valid UTF-8.
+func Quote(content string) string {
 	quoted := []byte{'"'}
 	for len(content) > 0 {
-		character, size := utf8.DecodeRuneInString(content)
-		if character == utf8.RuneError && size == 1 {
-			quoted, size = fmt.Appendf(quoted, `\ud%03x`, int(content[1]&0x3f)<<6|int(content[2]&0x3f)), 3
+		character, size := DecodeRune(content)
+		if utf16.IsSurrogate(character) {
+			quoted = fmt.Appendf(quoted, `\u%04x`, character)
 		} else {
 			encoded, _ := json.Marshal(content[:size]) // a string has no error
 			quoted = append(quoted, encoded[1:len(encoded)-1]...)
@@ -64,4 +65,12 @@ func quoteString(content string) string {
 		content = content[size:]
 	}
 	return string(append(quoted, '"'))
+}
+
+// DecodeRune is utf8.DecodeRuneInString that also decodes a lone surrogate.
+func DecodeRune(content string) (character rune, size int) {
+	if len(content) >= 3 && content[0] == 0xed && content[1] >= 0xa0 {
+		return 0xd000 | rune(content[1]&0x3f)<<6 | rune(content[2]&0x3f), 3
+	}
+	return utf8.DecodeRuneInString(content)
 }
