@@ -59,6 +59,7 @@ type charge struct {
 	requestBytes, readBytes int
 	// rerunBytes are the objects that a validation or a lock has returned for the next run. They repeat readBytes.
 	rerunBytes int
+	waitTime   time.Duration // spent in waitForRequestBytes
 }
 
 func (a *admission) newCharge() *charge {
@@ -80,13 +81,14 @@ func (c *charge) addRequestBytes(byteCount int) error {
 	return nil
 }
 
-// waitForRequestBytes is addRequestBytes that waits until deadline.
-func (c *charge) waitForRequestBytes(ctx context.Context, deadline time.Time, byteCount int) error {
+// waitForRequestBytes is addRequestBytes that waits, for up to maxWaitTime in all of its calls.
+func (c *charge) waitForRequestBytes(ctx context.Context, maxWaitTime time.Duration, byteCount int) error {
 	if c.addRequestBytes(byteCount) == nil {
 		return nil
 	}
-	ctx, cancel := context.WithDeadline(ctx, deadline)
+	ctx, cancel := context.WithTimeout(ctx, maxWaitTime-c.waitTime)
 	defer cancel()
+	defer func(startTime time.Time) { c.waitTime += time.Since(startTime) }(time.Now())
 	return c.request.grow(ctx, c.requestBytes)
 }
 
@@ -139,12 +141,12 @@ func (c *charge) releaseBytes() {
 	c.requestBytes = 0
 }
 
-// chargedBody waits for memory until deadline, which may be zero.
+// chargedBody waits for memory for up to maxWaitTime, which may be zero.
 type chargedBody struct {
 	io.ReadCloser
-	charge   *charge
-	ctx      context.Context
-	deadline time.Time
+	charge      *charge
+	ctx         context.Context
+	maxWaitTime time.Duration
 }
 
 // newChargedBody returns one that does not wait under HTTP/2: its unread bytes would fill the connection's window, and so
@@ -152,14 +154,14 @@ type chargedBody struct {
 func newChargedBody(request *http.Request, share *charge) chargedBody {
 	body := chargedBody{ReadCloser: request.Body, charge: share, ctx: request.Context()}
 	if share.request.expectedBytes = int(request.ContentLength); request.ProtoMajor == 1 {
-		body.deadline = time.Now().Add(defaultTimeout)
+		body.maxWaitTime = defaultTimeout
 	}
 	return body
 }
 
 func (b chargedBody) Read(buffer []byte) (byteCount int, err error) {
-	b.charge.request.runTransfer(func() { byteCount, err = b.ReadCloser.Read(buffer) })
-	if overload := b.charge.waitForRequestBytes(b.ctx, b.deadline, byteCount); overload != nil {
+	b.charge.request.runTransfer(slowTransferTime, func() { byteCount, err = b.ReadCloser.Read(buffer) })
+	if overload := b.charge.waitForRequestBytes(b.ctx, b.maxWaitTime, byteCount); overload != nil {
 		return byteCount, convertError(overload)
 	}
 	return byteCount, err

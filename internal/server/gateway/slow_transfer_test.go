@@ -121,10 +121,45 @@ func TestManySlowReadersDoNotDelayALargeRead(t *testing.T) {
 		if latency := measureFastReadLatency(t, 50*time.Millisecond); latency > maxLatency {
 			t.Fatalf("beside fast readers, a read took %v, expected at most %v", latency, maxLatency)
 		}
-		var violation error
 		if latency := measureFastReadLatency(t, 5*time.Second); latency > maxLatency {
-			violation = fmt.Errorf("beside slow readers, a read took %v, expected at most %v", latency, maxLatency)
+			t.Errorf("beside slow readers, a read took %v, expected at most %v", latency, maxLatency)
 		}
-		knownbug.ExpectFailure(t, violation)
 	})
+}
+
+func TestOnlyAResponseThatWouldExceedSlowTransferTimeIsSlow(t *testing.T) {
+	for _, c := range []struct {
+		chunkCount int
+		chunkTime  time.Duration
+		isSlow     bool
+	}{{4, 240 * time.Millisecond, false}, {4, 260 * time.Millisecond, true}, {40, 20 * time.Millisecond, false}, {40, 30 * time.Millisecond, true}} {
+		bubble.Run(t, func(t *testing.T) {
+			share, response := newAdmission(16<<20).newCharge(), make([]byte, c.chunkCount*streamChunkBytes)
+			expectCharge(t, share, scanRequest, len(response), nil)
+			byteCount, err := chargedWriter{delayedPeer{delay: c.chunkTime}, &share.reads}.Write(response)
+			if err != nil || byteCount != len(response) || share.reads.slowBytes > 0 != c.isSlow {
+				t.Errorf("%+v: wrote %d bytes, %d of them as slow, with the error %v", c, byteCount, share.reads.slowBytes, err)
+			}
+		})
+	}
+}
+
+func TestLongUploadWaitsForItsMemory(t *testing.T) {
+	for busyTime, isRefused := range map[time.Duration]bool{defaultTimeout / 2: false, 2 * defaultTimeout: true} {
+		bubble.Run(t, func(t *testing.T) {
+			const pauseTime = 2 * defaultTimeout
+			a := newAdmission(maxRequestBytes)
+			for _, share := range []*charge{a.newCharge(), a.newCharge()} {
+				share.request.resize(maxRequestBytes)
+				share.request.tryGrow(maxRequestBytes + 1) // the first becomes exempt
+				defer time.AfterFunc(pauseTime+busyTime, share.releaseBytes).Stop()
+			}
+			body := io.MultiReader(delayedPeer{delay: pauseTime}, strings.NewReader(strings.Repeat("x", 4<<20)))
+			a.limitRequests(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+				if _, err := io.Copy(io.Discard, request.Body); (err != nil) != isRefused {
+					t.Errorf("with a budget that is full for %v more, the upload returned %v, expected isRefused = %t", busyTime, err, isRefused)
+				}
+			})).ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", body))
+		})
+	}
 }

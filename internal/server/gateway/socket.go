@@ -187,7 +187,7 @@ func (a *admission) readMessage(ctx context.Context, socket *websocket.Conn, con
 	}
 	share := a.newCharge()
 	defer share.releaseBytes()
-	body := chargedBody{io.NopCloser(reader), share, ctx, time.Now().Add(defaultTimeout)}
+	body := chargedBody{io.NopCloser(reader), share, ctx, defaultTimeout}
 	return io.ReadAll(io.MultiReader(bytes.NewReader(start), body))
 }
 
