@@ -103,13 +103,7 @@ func (c *Catalog) CoversKey(key string) bool {
 // DeriveChanges returns the effect on all indexes of replacing previous by next. It fails with ErrUnfitValue, or
 // if next is past MaxEntryBytesPerObject, or adds an entry and fails CheckDeletable.
 func (c *Catalog) DeriveChanges(key string, previous, next wire.Body) (changes Changes, err error) {
-	var before, after *document
-	if previous.Exists {
-		before = &document{content: previous.Content}
-	}
-	if next.Exists {
-		after = &document{content: next.Content}
-	}
+	before, after := newDocument(previous), newDocument(next)
 	for _, x := range c.ListIndexes() {
 		if err == nil && x.CoversKey(key) {
 			err = x.addChanges(&changes, key, before, after)
@@ -119,4 +113,30 @@ func (c *Catalog) DeriveChanges(key string, previous, next wire.Body) (changes C
 		err = c.CheckDeletable(key, next.Content)
 	}
 	return changes, err
+}
+
+// CountChanges returns the number of entries that DeriveChanges would return, without building them. It stops at the index
+// that exceeds maxCount, or fails.
+func (c *Catalog) CountChanges(key string, previous, next wire.Body, maxCount int) (count int) {
+	previousDocument, nextDocument := newDocument(previous), newDocument(next)
+	for _, x := range c.ListIndexes() {
+		if !x.CoversKey(key) {
+			continue
+		}
+		before, after, err := x.projectChange(key, previousDocument, nextDocument)
+		before.visitMissingTargets(&after, func(string) { count++ })
+		after.visitMissingTargets(&before, func(string) { count++ })
+		if err != nil || count > maxCount {
+			break
+		}
+	}
+	return count
+}
+
+// newDocument returns nil for an absent object.
+func newDocument(body wire.Body) *document {
+	if !body.Exists {
+		return nil
+	}
+	return &document{content: body.Content}
 }

@@ -202,31 +202,42 @@ func (c Changes) ComputeDigest() []byte {
 
 // addChanges takes nil for an absent object.
 func (x *Index) addChanges(changes *Changes, key string, previous, next *document) error {
-	before, _ := x.projectDocument(previous) // if it does not fit, it precedes the index, and has no entries
-	after, err := x.projectDocument(next)
-	if err != nil {
-		return fmt.Errorf("%w, in object %q and index %q: %w", ErrUnfitValue, key, x.Definition.Name, err)
+	before, after, err := x.projectChange(key, previous, next)
+	before.visitMissingTargets(&after, func(target string) { changes.Removed = append(changes.Removed, x.buildEntryKey(key, &before, target)) })
+	after.visitMissingTargets(&before, func(target string) { changes.Added = append(changes.Added, x.buildEntryKey(key, &after, target)) })
+	return err
+}
+
+// projectChange returns projections with sorted targets. They are empty after an error, and may be if no entry changes.
+func (x *Index) projectChange(key string, previous, next *document) (before, after projection, err error) {
+	before, _ = x.projectDocument(previous) // if it does not fit, it precedes the index, and has no entries
+	if after, err = x.projectDocument(next); err != nil {
+		return projection{}, projection{}, fmt.Errorf("%w, in object %q and index %q: %w", ErrUnfitValue, key, x.Definition.Name, err)
 	}
-	hasSameValues := before.head == after.head && before.tail == after.tail
-	if hasSameValues && slices.Equal(before.targets, after.targets) {
-		return nil
+	if before.hasSameValues(&after) && slices.Equal(before.targets, after.targets) {
+		return projection{}, projection{}, nil
 	}
 	before.sortTargets()
 	after.sortTargets()
 	if err := x.checkSize(key, &after); err != nil {
-		return err
+		return projection{}, projection{}, err
 	}
 	if x.checkSize(key, &before) != nil {
 		before.targets = nil // it precedes the index, and has no entries
 	}
-	appendMissing := func(entryKeys []string, own, other *projection) []string {
-		for _, target := range own.targets {
-			if _, isShared := slices.BinarySearch(other.targets, target); !isShared || !hasSameValues {
-				entryKeys = append(entryKeys, x.buildEntryKey(key, own, target))
-			}
+	return before, after, nil
+}
+
+func (p *projection) hasSameValues(other *projection) bool {
+	return p.head == other.head && p.tail == other.tail
+}
+
+// visitMissingTargets visits the targets of the entries that p has and other lacks. Both have sorted targets.
+func (p *projection) visitMissingTargets(other *projection, visit func(target string)) {
+	hasSameValues := p.hasSameValues(other)
+	for _, target := range p.targets {
+		if _, isShared := slices.BinarySearch(other.targets, target); !isShared || !hasSameValues {
+			visit(target)
 		}
-		return entryKeys
 	}
-	changes.Removed, changes.Added = appendMissing(changes.Removed, &before, &after), appendMissing(changes.Added, &after, &before)
-	return nil
 }

@@ -30,6 +30,8 @@ type Plan struct {
 	shardCount uint32
 	// failure is the first reason to refuse the commit.
 	failure *wire.Failure
+	// retryCount is 0 for a restore and a standby, which cannot split an object.
+	retryCount uint32
 
 	// unknownWrites replace bodies that have to be read.
 	unknownWrites []unknownWrite
@@ -38,7 +40,6 @@ type Plan struct {
 
 	entryWrites  []*wire.Write
 	entryBytes   int
-	isSplittable bool                   // the entries are not just those of one deleted object
 	uniqueWrites map[string]*wire.Write // the same messages, by key
 	// addedPartIndexes has the ascending positions of the commit's parts that only entries need.
 	addedPartIndexes []int
@@ -68,7 +69,9 @@ func NewPlan(catalog *index.Catalog, commit *wire.Commit, knownVersion uint64, s
 				continue
 			}
 			if p == nil {
-				p = &Plan{catalog: catalog, shardCount: shardCount}
+				if p = (&Plan{catalog: catalog, shardCount: shardCount}); !commit.IsMaintenance {
+					p.retryCount = commit.RetryCount
+				}
 			}
 			if commit.IsBatch && batch.mayHideViolation(write, hint) {
 				p.failure = unsafeBatch
@@ -134,6 +137,11 @@ func (p *Plan) deriveEntries(write *wire.Write, previous wire.Body) {
 		}
 		next.Content = wire.EditContent(previous.Content, write.RefEdits)
 	}
+	// The deletion of one object cannot be split. A client may give its server up during the derivation, so a count precedes that.
+	isLimited := p.retryCount >= maxLargeRetries && (next.Exists || p.HasWrites())
+	if isLimited && p.refuseEntryCount(p.catalog.CountChanges(write.Key, previous, next, maxRetriedEntryCount)) {
+		return
+	}
 	changes, err := p.catalog.DeriveChanges(write.Key, previous, next)
 	if err != nil {
 		p.failure = index.NewEntryFailure(write.Key, err)
@@ -144,7 +152,6 @@ func (p *Plan) deriveEntries(write *wire.Write, previous wire.Body) {
 		return
 	}
 	write.Indexing = &wire.WriteIndexing{ChangesDigest: digest}
-	p.isSplittable = next.Exists || p.HasWrites()
 	for _, entryKey := range changes.Removed {
 		if entry := p.openEntryWrite(entryKey); entry.Indexing != nil {
 			entry.Indexing.ReleasingKeys = append(entry.Indexing.ReleasingKeys, write.Key)
@@ -165,6 +172,20 @@ func (p *Plan) deriveEntries(write *wire.Write, previous wire.Body) {
 		p.failure = wire.NewFailure(wire.Code_CODE_TOO_LARGE,
 			"the transaction changes at least %d bytes of index entries; the limit is %d (32 MiB)", p.entryBytes, maxEntryBytes)
 	}
+	if isLimited && p.failure == nil {
+		p.refuseEntryCount(len(p.entryWrites))
+	}
+}
+
+// refuseEntryCount sets p.failure if entryCount exceeds maxRetriedEntryCount, and reports whether it does.
+func (p *Plan) refuseEntryCount(entryCount int) bool {
+	if entryCount <= maxRetriedEntryCount {
+		return false
+	}
+	p.failure = wire.NewFailure(wire.Code_CODE_TOO_LARGE,
+		"the transaction changes at least %d index entries, and %d attempts have failed; the limit for further attempts is %d entries",
+		entryCount, p.retryCount, maxRetriedEntryCount)
+	return true
 }
 
 // openEntryWrite returns the write of an entry, which is a deletion at first. Only a unique entry has several objects.
@@ -190,11 +211,6 @@ func (p *Plan) FindFailure(commit *wire.Commit) *wire.Failure {
 		return nil
 	case commit.IsBatch && slices.ContainsFunc(p.entryWrites, isTransfer):
 		return unsafeBatch
-	// A restore and a standby cannot split an object either.
-	case p.failure == nil && len(p.entryWrites) > maxRetriedEntryCount && commit.RetryCount >= maxLargeRetries && p.isSplittable && !commit.IsMaintenance:
-		return wire.NewFailure(wire.Code_CODE_TOO_LARGE,
-			"the transaction changes %d index entries, and %d attempts have failed; the limit for further attempts is %d entries",
-			len(p.entryWrites), commit.RetryCount, maxRetriedEntryCount)
 	}
 	return p.failure
 }

@@ -60,6 +60,9 @@ func TestCommitOfManyEntriesHasLimitedRetries(t *testing.T) {
 			if failure := plan.FindFailure(commit); (failure != nil) != c.isRefused || c.isRefused && failure.Code != wire.Code_CODE_TOO_LARGE {
 				t.Errorf("the failure is %v, expected isRefused=%t", failure, c.isRefused)
 			}
+			if c.isRefused && len(c.changes) == 1 && plan.HasWrites() {
+				t.Errorf("the refusal of one object has derived %d entries, expected none", len(plan.entryWrites))
+			}
 		})
 	}
 }
