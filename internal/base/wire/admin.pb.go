@@ -624,10 +624,11 @@ type RebalancingStatus struct {
 	MovingShardCount                 uint32                 `protobuf:"varint,3,opt,name=moving_shard_count,json=movingShardCount,proto3" json:"moving_shard_count,omitempty"`
 	RemainingLeadershipTransferCount uint32                 `protobuf:"varint,4,opt,name=remaining_leadership_transfer_count,json=remainingLeadershipTransferCount,proto3" json:"remaining_leadership_transfer_count,omitempty"` // shards whose preferred leader is still to change
 	DownServers                      []uint32               `protobuf:"varint,5,rep,packed,name=down_servers,json=downServers,proto3" json:"down_servers,omitempty"`
-	LostServers                      []uint32               `protobuf:"varint,6,rep,packed,name=lost_servers,json=lostServers,proto3" json:"lost_servers,omitempty"`    // down for so long that their replicas are rebuilt elsewhere
-	StalledSeconds                   uint32                 `protobuf:"varint,70,opt,name=stalled_seconds,json=stalledSeconds,proto3" json:"stalled_seconds,omitempty"` // the time since remaining_replica_count last changed, unless that is 0
-	Obstacle                         string                 `protobuf:"bytes,7,opt,name=obstacle,proto3" json:"obstacle,omitempty"`                                     // why some work cannot proceed; empty if all can
-	IsBalanced                       bool                   `protobuf:"varint,8,opt,name=is_balanced,json=isBalanced,proto3" json:"is_balanced,omitempty"`              // a plan for the current servers exists, and is complete
+	LostServers                      []uint32               `protobuf:"varint,6,rep,packed,name=lost_servers,json=lostServers,proto3" json:"lost_servers,omitempty"`     // down for so long that their replicas are rebuilt elsewhere
+	StalledSeconds                   uint32                 `protobuf:"varint,70,opt,name=stalled_seconds,json=stalledSeconds,proto3" json:"stalled_seconds,omitempty"`  // the time since remaining_replica_count last changed, unless that is 0
+	Obstacle                         string                 `protobuf:"bytes,7,opt,name=obstacle,proto3" json:"obstacle,omitempty"`                                      // why some work cannot proceed; empty if all can
+	IsBalanced                       bool                   `protobuf:"varint,8,opt,name=is_balanced,json=isBalanced,proto3" json:"is_balanced,omitempty"`               // a plan for the current servers exists, and is complete
+	UpgradeObstacle                  string                 `protobuf:"bytes,9,opt,name=upgrade_obstacle,json=upgradeObstacle,proto3" json:"upgrade_obstacle,omitempty"` // why the last attempt to raise the cluster version failed; empty if it did not
 	unknownFields                    protoimpl.UnknownFields
 	sizeCache                        protoimpl.SizeCache
 }
@@ -723,6 +724,13 @@ func (x *RebalancingStatus) GetIsBalanced() bool {
 		return x.IsBalanced
 	}
 	return false
+}
+
+func (x *RebalancingStatus) GetUpgradeObstacle() string {
+	if x != nil {
+		return x.UpgradeObstacle
+	}
+	return ""
 }
 
 // InitState is what `qgraph init` needs to know of a server that has no cluster.
@@ -1528,7 +1536,7 @@ const file_qgraph_wire_v1_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a=\n" +
 	"\x0fShardBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b>\x10?J\x04\b?\x10@\"\x9d\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b>\x10?J\x04\b?\x10@\"\xc8\x03\n" +
 	"\x11RebalancingStatus\x126\n" +
 	"\x17remaining_replica_count\x18\x01 \x01(\rR\x15remainingReplicaCount\x12'\n" +
 	"\x0fremaining_bytes\x18\x02 \x01(\x04R\x0eremainingBytes\x12,\n" +
@@ -1539,7 +1547,8 @@ const file_qgraph_wire_v1_admin_proto_rawDesc = "" +
 	"\x0fstalled_seconds\x18F \x01(\rR\x0estalledSeconds\x12\x1a\n" +
 	"\bobstacle\x18\a \x01(\tR\bobstacle\x12\x1f\n" +
 	"\vis_balanced\x18\b \x01(\bR\n" +
-	"isBalanced\"\x89\x01\n" +
+	"isBalanced\x12)\n" +
+	"\x10upgrade_obstacle\x18\t \x01(\tR\x0fupgradeObstacle\"\x89\x01\n" +
 	"\tInitState\x12%\n" +
 	"\x0ebinary_version\x18\x01 \x01(\rR\rbinaryVersion\x12.\n" +
 	"\x13prepared_cluster_id\x18\x02 \x01(\x06R\x11preparedClusterId\x12%\n" +

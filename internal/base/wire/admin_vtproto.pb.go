@@ -166,6 +166,7 @@ func (m *RebalancingStatus) CloneVT() *RebalancingStatus {
 	r.StalledSeconds = m.StalledSeconds
 	r.Obstacle = m.Obstacle
 	r.IsBalanced = m.IsBalanced
+	r.UpgradeObstacle = m.UpgradeObstacle
 	if rhs := m.DownServers; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1176,6 +1177,13 @@ func (m *RebalancingStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb0
+	}
+	if len(m.UpgradeObstacle) > 0 {
+		i -= len(m.UpgradeObstacle)
+		copy(dAtA[i:], m.UpgradeObstacle)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UpgradeObstacle)))
+		i--
+		dAtA[i] = 0x4a
 	}
 	if m.IsBalanced {
 		i--
@@ -2267,6 +2275,10 @@ func (m *RebalancingStatus) SizeVT() (n int) {
 	}
 	if m.IsBalanced {
 		n += 2
+	}
+	l = len(m.UpgradeObstacle)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.StalledSeconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StalledSeconds))
@@ -4833,6 +4845,42 @@ func (m *RebalancingStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsBalanced = bool(v != 0)
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UpgradeObstacle", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.UpgradeObstacle = stringValue
+			iNdEx = postIndex
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StalledSeconds", wireType)

@@ -26,9 +26,10 @@ type Rebalancing struct {
 	RemainingReplicaCount            uint32 `json:"remaining_replica_count"` // to be copied, those in progress included
 	RemainingBytes                   uint64 `json:"remaining_bytes"`
 	RemainingLeadershipTransferCount uint32 `json:"remaining_handover_count"`
-	StalledSeconds                   uint32 `json:"stalled_seconds"`    // since RemainingReplicaCount last changed
-	IsBalanced                       bool   `json:"is_balanced"`        // the plan is complete, and every shard is healthy
-	Obstacle                         string `json:"obstacle,omitempty"` // why some work cannot proceed
+	StalledSeconds                   uint32 `json:"stalled_seconds"`            // since RemainingReplicaCount last changed
+	IsBalanced                       bool   `json:"is_balanced"`                // the plan is complete, and every shard is healthy
+	Obstacle                         string `json:"obstacle,omitempty"`         // why some work cannot proceed
+	UpgradeObstacle                  string `json:"upgrade_obstacle,omitempty"` // why the cluster version cannot rise
 }
 
 // summarizeRebalancing needs r.Servers and r.Shards.
@@ -47,7 +48,7 @@ func (r *Report) summarizeRebalancing(answers map[uint32]Answer) Rebalancing {
 		rebalancing = Rebalancing{
 			RemainingReplicaCount: plan.RemainingReplicaCount, RemainingBytes: plan.RemainingBytes,
 			RemainingLeadershipTransferCount: plan.RemainingLeadershipTransferCount, StalledSeconds: plan.StalledSeconds,
-			Obstacle:   plan.Obstacle,
+			Obstacle: plan.Obstacle, UpgradeObstacle: plan.UpgradeObstacle,
 			IsBalanced: plan.IsBalanced && !isOutdated && r.Shards.Healthy == r.Shards.Total,
 		}
 	}

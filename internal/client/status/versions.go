@@ -30,7 +30,9 @@ func (r *Report) formatClusterVersion() string {
 			awaited = append(awaited, server.ID)
 		}
 	}
-	if len(awaited) == 0 {
+	if obstacle := r.Rebalancing.UpgradeObstacle; len(awaited) == 0 && obstacle != "" {
+		return fmt.Sprintf("%d; the last attempt to raise it to %d failed: %s%s", r.ClusterVersion, highestVersion, obstacle, r.formatRaisedDirectories())
+	} else if len(awaited) == 0 {
 		return fmt.Sprintf("%d, rising to %d%s", r.ClusterVersion, highestVersion, r.formatRaisedDirectories())
 	}
 	return fmt.Sprintf("%d; it rises to %d once these servers are ready with that version, or forgotten: %s%s",

@@ -19,3 +19,15 @@ func TestClusterVersionNamesTheDirectoriesThatCannotBeRolledBack(t *testing.T) {
 		t.Errorf("the cluster version is %q, expected the suffix %q", text, expected)
 	}
 }
+
+func TestClusterVersionNamesTheObstacleOfAnUpgrade(t *testing.T) {
+	const obstacle = "too many revocations"
+	layout, answers := newHealthyCluster()
+	for id, answer := range answers {
+		answer.Status.BinaryVersion, answer.Rebalancing = wire.BinaryVersion, &wire.RebalancingStatus{UpgradeObstacle: obstacle}
+		answers[id] = answer
+	}
+	if text := Aggregate(layout, answers).formatClusterVersion(); !strings.HasSuffix(text, obstacle) {
+		t.Errorf("the cluster version is %q, expected the suffix %q", text, obstacle)
+	}
+}

@@ -92,8 +92,9 @@ type Config struct {
 // Controller is one server's part in changing the layout.
 type Controller struct {
 	Config
-	progress atomic.Pointer[progress] // nil unless this server rebalances
-	acceptor forgetAcceptor
+	progress     atomic.Pointer[progress] // nil unless this server rebalances
+	upgradeError atomic.Pointer[error]    // of the last round of RunUpgrade, or nil
+	acceptor     forgetAcceptor
 }
 
 // progress is a status, and the layout for which it was computed.
@@ -126,6 +127,9 @@ func (c *Controller) GetStatus() *wire.RebalancingStatus {
 	}
 	status, layout := latest.status.CloneVT(), c.Node.GetLayout()
 	status.IsBalanced = status.IsBalanced && layout.Version == latest.layout.Version && len(layout.Forgotten) == len(latest.layout.Forgotten)
+	if err := c.upgradeError.Load(); err != nil {
+		status.UpgradeObstacle = (*err).Error()
+	}
 	return status
 }
 

@@ -45,11 +45,9 @@ func TestStatusNamesTheCauseOfABlockedMigration(t *testing.T) {
 		if checkCount == 0 {
 			t.Fatal("the controller has not tried to raise the cluster version")
 		}
-		var violation error
 		if !strings.Contains(status, cause) {
-			violation = fmt.Errorf("the status %q lacks %q", status, cause)
+			t.Errorf("the status %q lacks %q", status, cause)
 		}
-		knownbug.ExpectFailure(t, violation)
 	})
 }
 

@@ -15,11 +15,14 @@ const migrationTimeout = 2 * time.Minute
 // RunUpgrade raises the cluster version to wire.BinaryVersion once this server leads shard 0 and every server runs
 // such a binary. It returns when the cluster has that version, or ctx ends.
 func (c *Controller) RunUpgrade(ctx context.Context) {
+	defer c.upgradeError.Store(nil)
 	for ; ctx.Err() == nil && !c.Node.GetLayout().HasVersion(wire.BinaryVersion); c.Runtime.Sleep(ctx, idleInterval) {
 		if !c.Node.IsLeader(systemShard) || !c.areAllServersUpgraded(ctx) {
+			c.upgradeError.Store(nil)
 			continue
 		}
 		if err := c.raiseVersion(ctx); err != nil {
+			c.upgradeError.Store(&err)
 			c.Logger.Warn("cannot raise the cluster version; retrying", "error", err)
 		} else {
 			c.Logger.Info("raised the cluster version", "version", wire.BinaryVersion)
