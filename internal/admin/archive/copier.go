@@ -18,9 +18,10 @@ const (
 // copier copies the change feed to the archive. Each time marker ends a file at its cursor, so the files' names list the
 // markers. Files are written in order, so a crash leaves no gap. After a failure, its methods may be called again.
 type copier struct {
-	archive   *Archive
-	reader    rangeReader
-	fileBytes int
+	archive    *Archive
+	reader     rangeReader
+	fileBytes  int
+	recordFile func(file) // is called after each upload
 	// The files end at position. pending has the transactions after that, through readPosition.
 	position, readPosition string
 	pending                []sizedTransaction
@@ -35,7 +36,7 @@ func (w *Writer) newCopier(position string) *copier {
 	return &copier{
 		archive: w.Archive, reader: rangeReader{feed: w.feed, rangeBytes: cmp.Or(w.RangeBytes, defaultRangeBytes), serverCount: w.serverCount},
 		fileBytes: cmp.Or(w.RangeBytes, defaultRangeBytes) * (changeFileBytes / defaultRangeBytes),
-		position:  position, readPosition: position, writtenAt: time.Now(),
+		position:  position, readPosition: position, writtenAt: time.Now(), recordFile: w.recordMarkerFile,
 	}
 }
 
@@ -119,9 +120,11 @@ func (c *copier) writeThrough(ctx context.Context, end cut) error {
 func (c *copier) writeFile(ctx context.Context, end cut, transactions []*wire.FeedTransaction, byteCount int) error {
 	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
 	defer cancel()
-	if err := c.archive.putChanges(ctx, file{directory: changesDirectory, cut: end, after: min(c.position, end.cursor)}, transactions); err != nil {
+	written := file{directory: changesDirectory, cut: end, after: min(c.position, end.cursor)}
+	if err := c.archive.putChanges(ctx, written, transactions); err != nil {
 		return err
 	}
+	c.recordFile(written)
 	clear(c.pending[:len(transactions)])
 	c.pending, c.pendingBytes = c.pending[len(transactions):], c.pendingBytes-byteCount
 	c.position, c.writtenAt = max(c.position, end.cursor), time.Now()

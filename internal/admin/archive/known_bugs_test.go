@@ -2,7 +2,6 @@ package archive
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -78,9 +77,11 @@ func TestWriterReportsALostFileWithOnlyATimeMarker(t *testing.T) {
 	}
 	path := filepath.Join(w.Archive.Store.GetLocation(), file{directory: changesDirectory, cut: marker, after: position}.getName())
 	requireNoError(t, os.Remove(path))
-	var violation error
-	if checkArchive(t, w) == 0 {
-		violation = errors.New("no check has reported the loss of the marker's file")
+	for _, expectedCount := range []int{1, 0} {
+		if count := checkArchive(t, w); count != expectedCount {
+			t.Errorf("the checks after the loss of the marker's file gave %d reports, expected %d", count, expectedCount)
+		}
 	}
-	knownbug.ExpectFailure(t, violation)
+	_, err := os.Stat(path)
+	requireNoError(t, err)
 }

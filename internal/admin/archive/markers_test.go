@@ -135,7 +135,10 @@ func TestSlowFullBackupHidesNoLaterCut(t *testing.T) {
 func TestMarkerThatCommitsAfterItsCursorWasArchivedStillDatesIt(t *testing.T) {
 	h := newHistory(t)
 	h.putFull(0)
-	c := &copier{archive: h.Archive, fileBytes: changeFileBytes, position: getCut(0).cursor, readPosition: getCut(7).cursor, pending: addSizes(h.transactions[1:8])}
+	c := &copier{
+		archive: h.Archive, fileBytes: changeFileBytes, position: getCut(0).cursor, readPosition: getCut(7).cursor, pending: addSizes(h.transactions[1:8]),
+		recordFile: func(file) {},
+	}
 	requireNoError(t, c.writePending(t.Context()))
 	c.pending, c.pendingMarkers = addSizes(h.transactions[8:10]), []cut{getCut(5), getCut(9)}
 	requireNoError(t, c.writeMarkedFiles(t.Context()))

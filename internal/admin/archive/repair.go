@@ -127,7 +127,7 @@ func (w *Writer) checkEarlierStates(ctx context.Context) (fileCount int, _ error
 	if err != nil {
 		return 0, err
 	}
-	position := w.coverage.get().position
+	position, markers := w.coverage.get().position, w.listMarkers()
 	fulls, changes, err := w.Archive.listFrom(ctx, "")
 	if err != nil || len(fulls) == 0 {
 		return 0, err
@@ -142,7 +142,7 @@ func (w *Writer) checkEarlierStates(ctx context.Context) (fileCount int, _ error
 			return 0, err
 		}
 	}
-	return len(changes), nil
+	return len(changes), w.repairMarkers(ctx, markers, fulls[0], changes)
 }
 
 // repairGap copies the changes of missing from the feed again, unless they have expired.

@@ -52,6 +52,8 @@ type Writer struct {
 	coverage     sharedCoverage
 	// lostGapStarts has the gap.after of each gap that has been reported, and cannot be repaired.
 	lostGapStarts sync.Map
+	// markerFiles has, by formatMarker, each file with only a time marker that has been written or listed.
+	markerFiles sync.Map
 	// firstFull is the cursor that checkEarlierStates has last found.
 	firstFull string
 	// damagedFulls has the errors of verifyFull that are errDamagedFull, by name. Only writeFullBackups uses it.
