@@ -54,7 +54,13 @@ func processInBulk[Item any](ctx context.Context, d *driver, items iter.Seq[Item
 		client := d.bulkClients.get(itemCount)
 		itemCount++
 		group.Go(func() error {
-			return bulk.Retry(func() error { return process(groupCtx, client, item) })
+			return bulk.Retry(func() error {
+				err := process(groupCtx, client, item)
+				if errors.Is(err, qgraph.ErrUnavailable) && d.interruption.Err() != nil {
+					return fmt.Errorf("not repeated after an interruption: %s", err.Error()) // Retry would repeat a wrapped error
+				}
+				return err
+			})
 		})
 	}
 	if err := group.Wait(); err != nil {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dalmoor-freight/qgraph"
+	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
 	"github.com/dalmoor-freight/qgraph/internal/testing/bench/generator"
 )
 
@@ -124,9 +125,10 @@ func (p *pendingAttempts) addIfPending(err error) error {
 }
 
 // resolve returns how many of the attempts committed, and how many remain unknown.
-func (p *pendingAttempts) resolve(ctx context.Context, client *qgraph.Client) (committedCount, unknownCount int64) {
+func (p *pendingAttempts) resolve(ctx, interruption context.Context, client *qgraph.Client) (committedCount, unknownCount int64) {
 	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
 	defer cancel()
+	defer context.AfterFunc(interruption, func() { time.AfterFunc(timeouts.Backstop, cancel) })()
 	for _, attempt := range p.attempts {
 		if committed, err := client.Resolve(ctx, attempt); err != nil {
 			unknownCount++

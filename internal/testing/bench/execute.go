@@ -19,7 +19,9 @@ import (
 // driver is the state of one call of Execute.
 type driver struct {
 	Options
-	layout *wire.Layout
+	// interruption ends at a signal. The steps after the measurement still run then, but do not wait for an outage to end.
+	interruption context.Context
+	layout       *wire.Layout
 	// bulkClients have no cache, and serve the load and check steps.
 	bulkClients *clientPool
 
@@ -43,7 +45,7 @@ func Execute(ctx context.Context, options Options) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &driver{Options: options, layout: layout}
+	d := &driver{Options: options, layout: layout, interruption: ctx}
 	if d.bulkClients, err = d.connectClients(ctx, d.BulkConcurrency, -1, 0); err != nil {
 		return nil, err
 	}
@@ -130,7 +132,7 @@ func (d *driver) runWorkload(ctx context.Context) (_ *RunResult, err error) {
 	watchers.awaitDelivery(ctx)
 	watchers.stop()
 	result.Series = recorder.Finish()
-	result.LateCommits, result.UnknownCommits = d.pending.resolve(ctx, d.bulkClients.get(0))
+	result.LateCommits, result.UnknownCommits = d.pending.resolve(ctx, d.interruption, d.bulkClients.get(0))
 	result.Violations = d.violations.list()
 	return result, nil
 }

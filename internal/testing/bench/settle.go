@@ -65,7 +65,7 @@ func (d *driver) settlePlacement(ctx context.Context) *SettlingResult {
 	}()
 	generator.Run(loadCtx, generator.NewRecorder(schedule), d.listStreams()...)
 	<-isSampled
-	d.pending.resolve(ctx, d.bulkClients.get(0)) // so that the initial commit count is final
+	d.pending.resolve(ctx, d.interruption, d.bulkClients.get(0)) // so that the initial commit count is final
 	d.pending = pendingAttempts{}
 	return result
 }
