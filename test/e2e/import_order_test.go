@@ -72,6 +72,25 @@ func TestImportSwapsUniqueValuesThroughTemporaryOnes(t *testing.T) {
 	expectOutput(t, keys, "scan", "--index=plate", "--start=0", "--keys-only", address)
 }
 
+// No order of the rows is valid, and each rotation among three keys spans several batches.
+func TestImportRotatesUniqueValuesUnlessOneIsADuplicate(t *testing.T) {
+	const truckCount = 400
+	address := startPlateCluster(t, 16)
+	formatRotation := func(offset int) (rows []string) {
+		for index, name := range []string{"a", "b", "c"} {
+			rows = append(rows, formatRows(truckCount, `{"key":"truck/`+name+`%d","plate":%d}`, (index+offset)%3*truckCount))
+		}
+		return rows
+	}
+	expectSuccess(t, "import", writeRows(t, formatRotation(0)...), address)
+	expectSuccess(t, "import", writeRows(t, formatRotation(1)...), address)
+	keys := formatRows(truckCount, "truck/c%[1]d", 0) + formatRows(truckCount, "truck/a%[1]d", 0) + formatRows(truckCount, "truck/b%[1]d", 0)
+	expectOutput(t, keys, "scan", "--index=plate", "--keys-only", address)
+
+	expectFailure(t, "unique index violated", "import", writeRows(t, formatRotation(2)[:2]...), address)
+	expectOutput(t, keys, "scan", "--index=plate", "--keys-only", address)
+}
+
 func TestImportReportsEveryRowThatItHasStoredAfterAViolation(t *testing.T) {
 	address := startPlateCluster(t, 16)
 	path := writeRows(t, `{"key":"truck/copy","plate":7}`+"\n", formatRows(20_000, `{"key":"truck/%d","plate":%d}`, 0))

@@ -3,6 +3,7 @@ package bulk
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 
@@ -56,17 +57,22 @@ func (d *deferredObjects) takeAll() (objects []queuedObject) {
 // of all but the last by now.
 type keyRows []queuedObject
 
+func (o queuedObject) decodeKey() string {
+	var decoded wire.SnapshotObject
+	wire.MustDecode(o.encoded, &decoded)
+	return decoded.Key
+}
+
 // groupByKey orders the keys by their last objects.
 func groupByKey(objects []queuedObject) (keys []keyRows) {
 	slices.SortFunc(objects, func(a, b queuedObject) int { return cmp.Compare(a.rowNumber, b.rowNumber) })
 	indexByKey := map[string]int{}
 	for _, object := range objects {
-		var decoded wire.SnapshotObject
-		wire.MustDecode(object.encoded, &decoded)
-		index, found := indexByKey[decoded.Key]
+		key := object.decodeKey()
+		index, found := indexByKey[key]
 		if !found {
 			index, keys = len(keys), append(keys, nil)
-			indexByKey[decoded.Key] = index
+			indexByKey[key] = index
 		}
 		keys[index] = append(keys[index], object)
 	}
@@ -85,6 +91,11 @@ func (l *Loader) writeInOrder(objects []queuedObject) error {
 		unwritten := pass.unwritten
 		if len(unwritten) == len(objects) {
 			if unwritten, err = l.writeFirstRows(objects); err != nil {
+				return err
+			}
+		}
+		if len(unwritten) == len(objects) {
+			if unwritten, err = l.writeExchanges(objects); err != nil {
 				return err
 			}
 		}
@@ -110,6 +121,34 @@ func (l *Loader) writeFirstRows(objects []queuedObject) (unwritten []queuedObjec
 	}
 	pass, err := l.runPass(firstRows)
 	return append(unwritten, pass.unwritten...), err
+}
+
+// writeExchanges writes each key in one transaction with those that hold its values. It stops at the first key for which
+// that fails, because a holder keeps its value, or the keys exceed a batch.
+func (l *Loader) writeExchanges(objects []queuedObject) (unwritten []queuedObject, _ error) {
+	keys := groupByKey(objects)
+	unwrittenKeys := make(map[string]keyRows, len(keys))
+	for _, rows := range keys {
+		unwrittenKeys[rows[0].decodeKey()] = rows
+	}
+	for _, rows := range keys {
+		var exchange []keyRows
+		for key := rows[0].decodeKey(); unwrittenKeys[key] != nil && countBatchKeys(exchange) == len(exchange); {
+			exchange = append(exchange, unwrittenKeys[key])
+			delete(unwrittenKeys, key)
+			refused, err := l.writeBatch(slices.Concat(exchange...))
+			if violation, isViolation := errors.AsType[*txn.UniqueViolationError](err); isViolation {
+				key = violation.ExistingKey
+			} else if err != nil {
+				return nil, err
+			}
+			exchange = groupByKey(refused)
+		}
+		if len(exchange) > 0 {
+			return slices.Concat(slices.AppendSeq(exchange, maps.Values(unwrittenKeys))...), nil
+		}
+	}
+	return nil, nil
 }
 
 func (l *Loader) runPass(objects []queuedObject) (pass *orderedPass, err error) {
