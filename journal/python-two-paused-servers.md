@@ -24,3 +24,6 @@ The median with the client of 65449ab and with the current one, which has all la
 
 `test_silent_servers_do_not_lengthen_the_timeout`. Each silent server still takes 3 s, so two use up a `timeout` under 6 s:
 `test_short_timeout_reaches_the_server_after_two_silent_ones` is expected to fail.
+
+Two fixes were considered, and not built. A third of `timeout` for each server would abandon a healthy request that needs half of it. A health check beside the request has the same flaw on a link
+with a long round trip. An exact fix keeps the first request open while it sends the next, which needs concurrent requests in a synchronous client.

@@ -21,6 +21,27 @@ A caller for which the server has waited 1 s moves its bytes to a separate limit
 
 Two alternating runs of concurrent scans finished 253 and 261 with peaks of 233 and 226 MiB, against 270 and 276 with 228 and 240. Tests: `TestSlowReadersDoNotDelaySmallerReads`, `TestStalledUploadsDoNotDelaySmallerRequests`, `TestSlowCallersDoNotBlockLargeCalls` and `TestConcurrentLoadsWaitForTheirMemory`.
 
+### Many slow readers
+
+A model-run test found that the queues let about 20 slow HTTP or gRPC readers delay healthy reads of several MB, which took 0.1 s at 68fca399. Each held its reservation for 1 s before it counted as slow,
+about two fit at once, and a class's queue is FIFO, so each added 0.5 s. A response is now written in chunks of 1 MiB, and its caller is slow as soon as one takes more than its part of that second, and 100 ms.
+So the same callers count as slow, but up to ten times sooner.
+
+| readers of 10 MB | a scan of 3 MB, before | after, median and longest | peak MiB, before and after |
+|---|---|---|---|
+| 20 with gRPC, at 16 Mbit/s | 9.1 s | 0.2 and 2.2 s | 233 and 343 |
+| 20 with gRPC, at 8 Mbit/s | 4.5 s, or refused | 0.1 and 3.1 s | 250 and 336 |
+| 24 with JSON, at 16 Mbit/s | 8.6 s, or refused | 3.4 and 4.7 s | 246 and 286 |
+| 20 with JSON, at full speed | 2.3 s | 2.0 and 2.3 s | 227 and 236 |
+
+**Cost.** The slow readers now all hold their responses, so the server exceeds a `--memory` of 256 MiB by a third. Their limit is unchanged, and 68fca399 reached 524 to 597 MiB.
+Not built: smallest first, because a scan's size is unknown while it waits; and newest first, which would starve the slow readers.
+Tests: `TestManySlowReadersDoNotDelayALargeRead` and `TestOnlyAResponseThatWouldExceedSlowTransferTimeIsSlow`.
+
+### Long uploads
+
+An HTTP/1 or WebSocket upload could wait for memory only in its first 10 s, so a slow one was refused by any later shortage. Only its waits now count towards those 10 s (`TestLongUploadWaitsForItsMemory`).
+
 ## Frames
 
 One frame at a time could exceed the budget, for as long as its sender took. A frame whose sender has kept the server waiting for 1 s now queues separately, so one slow frame and one fast one may exceed it.
@@ -51,7 +72,3 @@ A full output budget deferred every result of over 16 KiB. That is undone for a 
 - Each slow client can hold one result, whatever their number: `TestFirstResultsOfSlowReadersStayWithinTheOutputBudget`.
 - Slow HTTP callers can exceed a small `--memory`: `TestSlowCallersStayWithinTheirShareOfMemory`. Beyond their 256 MiB, they block calls of their size class.
 - The shares add up. Large HTTP scans, watches, views and commits together reached 327 to 409 MiB, before these changes.
-- Many slow HTTP or gRPC readers delay healthy large reads, also below those 256 MiB: `TestManySlowReadersDoNotDelayALargeRead`. A model-run test found this regression.
-  Each holds its reservation for 1 s before it counts as slow, about two fit at once, and a class's queue is FIFO, so each adds 0.5 s.
-  Beside 20 readers of 10 MB at 16 Mbit/s, a scan of 3 MB took 9 s, and beside 24 it was refused. With the default 2 GiB it took up to 1.7 s. Reads of 1 MB are unaffected.
-  At 68fca399 it took 0.1 s. The change stays, because that server reached twice its `--memory`: 524 to 597 MiB, against 238 now.

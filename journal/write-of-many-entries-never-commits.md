@@ -29,8 +29,17 @@ count separates the two. A limit of 300,000 was no better: 280,000 entries once 
 
 **Cost.** The refusal comes only after ten attempts, 6.2 s in one run, which stall other writes meanwhile. A transaction of that size that would have committed in a later attempt, or that meets a long failover, is now refused.
 
-**Still open.** In a later run on a busy machine, 560,000 entries ran 77 times in 45 s without a refusal; the next run was refused after 12. Its trace showed that nearly every attempt loses its connection, including one that the server should have refused.
-So the derivation alone probably outlasts the client's failure timeout. The next idea is to count the arrays' elements before deriving the entries.
+**The refusal came too late.** On a busy machine, 560,000 entries ran 77 times in 45 s without one. The derivation outlasted the client's failure timeout, so
+even an attempt that the server refused lost its connection. From the eleventh attempt on, the front end now counts an object's changed entries before it builds them, and stops at the first index or object
+past the limit. The count compares the sorted elements: their mere number would refuse a small change of a large array. So the same transactions are refused.
+
+| | before | after |
+|---|---|---|
+| CPU time and allocations of that refusal, one run | 773 ms, 406 MB | 167 ms, 27 MB |
+| attempts of the two updates, five servers on two busy cores, three alternating runs | 6 and 48 without an end; 12 and 11; 11 and 3 | 8 and 11; 11 and 11; 11 and 2 |
+| derivation of one changed field | 1.26, 1.33, 1.42 µs | 1.41, 1.48, 1.28 µs |
+
+A late attempt within the limit projects its objects twice. On a machine that is several times slower, the count can outlast that timeout too.
 
 **Not done:** to spread the derivation, the vote and its application over several ticks. That needs resumable steps in the front end, the leader and the replicas, but is the only cure
 for slow processors. Where the simulator charges 16 ms per KiB sent, 4,000 entries still cause 300 elections and miss the deadline.

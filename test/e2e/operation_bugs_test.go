@@ -114,5 +114,5 @@ func TestImportSwapsUniqueValuesThroughADeletion(t *testing.T) {
 		return nil
 	}
 	requireNoError(t, importSwap(formatRows(truckCount, firstRow, -truckCount)))
-	knownbug.ExpectFailure(t, importSwap(formatRows(truckCount, `{"key":"truck/a%[1]d","exists":false}`, 0)))
+	requireNoError(t, importSwap(formatRows(truckCount, `{"key":"truck/a%[1]d","exists":false}`, 0)))
 }
