@@ -45,6 +45,16 @@ commits with the old file, and none of 1,200 with the new.
 No configuration covers a browser or curl whose connection to the proxy itself breaks. That needs an idempotency key, as the documents say. A server cannot tell the repeat from a second request with the same bytes, such as another `add`.
 `TestCommitFromCurlAppliesOnceIfItsReusedConnectionCloses` shows it with curl, and is expected to fail.
 
+**An attempt: send an interim response before a commit without a key.** curl repeats a request only if it has received no byte. With a mock server that closed the connection after applying a request:
+
+| interim status | times that curl 7.88's request applied | Python 3.11's `http.client` | `fetch` of Node.js 20 |
+|---|--:|---|---|
+| none | 2 | works | works |
+| 100 | 1 | works | fails with "bad response" |
+| 102 or 103 | 1 | takes it for the final response | works |
+
+So each status makes every such commit fail in some client. Choosing by the `User-Agent` would still miss a proxy that drops interim responses, or a link that loses them. To close each connection after one request is exact, but costs every request a TLS handshake.
+
 ## Test
 
 `TestCommitBehindAProxyAppliesOnceIfItsServerDies`: both proxies, four protocols, and a death before the header, after it, and within the body.

@@ -73,8 +73,13 @@ half of which started with a jump, with 186 further jumps at changes of the layo
 
 - Lost commits are ordered by wall clocks, as terms are. If the command's clock is wrong by over three quarters of the time since the last promotion, a lost commit may have a higher cursor than a new one.
   Kept commits need no clock. `TestPromotionWithASlowClockExceedsTheTimesOfLostCommits` is expected to fail.
+  No rule is exact. A restore has the same backup and the same clock reading whether the primary stopped at that backup, or ran for years after it and the clock is slow. So it jumps equally far in both cases,
+  and a version has only 53 bits for all jumps. A fixed margin, or also the servers' clocks, would make the case rarer; neither was built.
 - An object that a standby copied under 65449ab keeps its low version until its next write. After a switch and a switch back, an unwritten object has its first version again.
   `TestVersionOfAnUnwrittenObjectDoesNotFallAfterASwitchBack` is expected to fail.
+  **An attempt, undone:** seed the former primary after each switch, which is one line in `followSuccessor`. That test then passes. But a seeding first deletes every object, so after each switch the only other site
+  has no copy and cannot be promoted. With 200,000 objects it was current after 4.5 s instead of 1.2 s, in one run each, and that grows with the data. This is worse than the bug, since no version falls below that of its object's last write.
+  Rewriting the objects in place would keep the copy, but is a new background task, for which a switch back would have to wait.
 - An unplanned promotion of a standby that still has cluster version 3 jumps only with its upgrade. A planned switch is refused until then.
 - A page cursor from before cluster version 4 has the index's ID, so another cluster or a rebuilt index refuses it.
 - A backup of 65449ab has no dropped names of indexes.
