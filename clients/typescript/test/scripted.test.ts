@@ -336,6 +336,19 @@ test("refusals to wait for a leader count as an outage", async (context) => {
   await assert.rejects(client.view((tx) => tx.get("a")), /waited .* for servers or leaders/);
 });
 
+test("a request that follows an outage has the rest of the outage limit", async (context) => {
+  const leaderTimeoutsMs: number[] = [];
+  const { address } = await startServer(context, (_, socket) => {
+    socket.on("message", (data: Buffer) => {
+      const reads = fromBinary(wire.RequestBatchSchema, data).requests.filter(({ operation }) => operation.case === "read");
+      leaderTimeoutsMs.push(...reads.map(({ leaderTimeoutMs }) => leaderTimeoutMs));
+    });
+    return (operation) => (leaderTimeoutsMs.length === 1 ? { failure: create(wire.FailureSchema, { code: wire.Code.RETRY, lacksLeader: true }) } : answerRead(operation));
+  });
+  await (await connect(context, address)).view((tx) => tx.get("a"));
+  assert.deepEqual(leaderTimeoutsMs.map(Math.sign), [0, 1]);
+});
+
 test("a refused call is repeated only if it may wait for longer than a server lets it", async (context) => {
   let callCount = 0;
   const refusal = { failure: create(wire.FailureSchema, { code: wire.Code.OVERLOADED, isSaturated: true }) };
@@ -345,6 +358,7 @@ test("a refused call is repeated only if it may wait for longer than a server le
   });
   const client = await connect(context, address);
   await assert.rejects(client.call("f", "a", new Uint8Array(), { timeoutMs: 10_000 }), { code: "overloaded" });
+  assert.equal(callCount, 1);
   await client.call("f", "a", new Uint8Array(), { timeoutMs: 100_000 });
   assert.equal(callCount, 3);
 });

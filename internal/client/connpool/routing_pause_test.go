@@ -2,9 +2,11 @@ package connpool
 
 import (
 	"testing"
+	"testing/synctest"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
 
 func TestLostShardPausesOnlyTheRoutingOfRepeatedCommits(t *testing.T) {
@@ -27,4 +29,23 @@ func TestLostShardPausesOnlyTheRoutingOfRepeatedCommits(t *testing.T) {
 		t.Error("the pause has not ended")
 	}
 	refuse(1, false, true) // the shard may have returned
+}
+
+func TestRefusalByTheSessionServerEndsThePauseOfRouting(t *testing.T) {
+	runWithSessionServer(t, func(t *testing.T, sessionServer *Connection) {
+		p := sessionServer.pool
+		refusal := &wire.Response{Failure: &wire.Failure{Code: wire.Code_CODE_UNAVAILABLE, UnavailableShard: new(uint32)}}
+		isPaused := func() bool { return p.pause.includes(newRead(), int64(p.environment.GetMonotonicTime())) }
+		if p.checkUnavailable(refusal, false); !isPaused() {
+			t.Fatal("the refusal by another server has not paused direct routing")
+		}
+		go func() { _, _, _ = p.routeCall(t.Context(), sessionServer, newRead(), txn.CallOptions{}) }()
+		refusal.Id = receiveBatch(t, sessionServer).Requests[0].Id
+		if err := sessionServer.HandleBatch(wire.Encode(&wire.ResponseBatch{Responses: []*wire.Response{refusal}})); err != nil {
+			t.Fatal(err)
+		}
+		if synctest.Wait(); isPaused() {
+			t.Error("direct routing is still paused after the session server has refused the same shard")
+		}
+	})
 }

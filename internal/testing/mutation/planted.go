@@ -126,6 +126,7 @@ var Bugs = []Bug{
 	{"resolve_ignores_call_vote", "protocol/participant/calls.go", "vl.callVotes.set(call.GetAttemptID(), v)", ""},
 	{"call_record_omits_result", "protocol/participant/calls.go", ", CallResult: call.Result", ""},
 	{"call_record_not_retained", "protocol/participant/calls.go", "vl.garbageCollector.awaitAcknowledgement(call.GetAttemptID())", ""},
+	{"coordinator_releases_retained_record", "protocol/participant/vote_log.go", "found && !r.IsRetaining {", "found && (true || !r.IsRetaining) {"},
 	{"call_in_doubt_is_retried", "server/callworker/call.go", "case isPending || ", "case isPending && false || "},
 	{"call_batch_in_doubt_is_retried", "server/callworker/call.go", " || errors.Is(err, errInDoubt)", ""},
 	{"call_batch_ignores_missed_write", "protocol/sequencer/overlay.go", "\tswitch isProvisional := ", `

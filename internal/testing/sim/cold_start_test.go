@@ -2,10 +2,12 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
 	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
@@ -62,4 +64,37 @@ func runColdStart(t *testing.T, isScattered bool, roundTrip time.Duration) (*dep
 	}
 	c.advance(duration + hotTimeout)
 	return c, streams
+}
+
+// Each view runs as an update, so each rerun holds the depot's lock. The batch in flight passes its locks on other shards.
+func TestViewOfAScatteredHotDepotStopsItsQueueOnce(t *testing.T) {
+	t.Parallel()
+	const duration = 3 * time.Second
+	knownbug.ExpectFailure(t, checkAfterControl(t, func(isScattered bool) error {
+		limits, depot := node.DefaultLimits(4<<30), formatDepotKey(0)
+		limits.MovesPerSecond = 0
+		c := startDepotClusterWithLimits(t, 2*hotRoundTrip, 5, 16, limits)
+		if isScattered {
+			c.createLinkedDepotIn(depot, "")
+		} else {
+			c.createLinkedDepot(depot)
+		}
+		c.noise.delaySpike = 0.01
+		c.startStream("reassignments", 444, duration, func() func(*txn.Tx) error { return c.drawLocalReassignment(depot) })
+		repeatedCount := 0
+		views := c.startStream("views", 10, duration, func() func(*txn.Tx) error {
+			runCount := 0
+			return func(tx *txn.Tx) error {
+				if runCount++; runCount == 3 { // the first run has no lock
+					repeatedCount++
+				}
+				return viewDepot(depot)(tx)
+			}
+		})
+		c.advance(duration + hotTimeout)
+		if repeatedCount > len(views.latencies)/4 {
+			return fmt.Errorf("%d of %d views ran under a lock more than once, expected at most a quarter", repeatedCount, len(views.latencies))
+		}
+		return nil
+	}))
 }

@@ -126,7 +126,9 @@ func (c *processController) CallAdmin(
 	}
 	request = request.CloneVT()
 	s.transmitAdminMessage(source, target.id, func() {
-		if p := target.findProcess(source); p != nil {
+		if p := target.findProcess(source); p != nil && (p.node.HasInvalidCertificate() || c.process.node.HasInvalidCertificate()) {
+			sendResponse(nil) // each call has its own handshake
+		} else if p != nil {
 			p.handleInput(int(source), func() { sendResponse(s.handleAdminRequest(p, request)) })
 		} else if !target.isPoweredOff {
 			sendResponse(nil)

@@ -12,6 +12,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/changefeed"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // backlogLength transactions fill at most backlogPageCount pages of backlogPageBytes.
@@ -129,4 +130,31 @@ func TestWaitingReceiveOfALaggingPartitionGetsFullBatches(t *testing.T) {
 			t.Error(err)
 		}
 	})
+}
+
+// A fetch waits for every leader, and the next one starts only at its result. So the slowest of all servers limits a reader to one
+// fetch per round trip, even if that server has none of the changes.
+func TestSlowServerDoesNotDelayEachPageOfTheFeed(t *testing.T) {
+	t.Parallel()
+	const slowRoundTrip, maxDuration = 80 * time.Millisecond, 400 * time.Millisecond
+	knownbug.ExpectFailure(t, checkAfterControl(t, func(hasSlowServer bool) (violation error) {
+		s := startClusterWithBacklog(t)
+		busy := s.findLeader(1).server
+		others := s.listOtherServers(busy)
+		slow := others[slices.IndexFunc(others, func(v *server) bool { return v.processes[0].node.CountLedShards() > 0 })]
+		if hasSlowServer {
+			s.setLatencyBetweenSites([2][]*server{{busy}, {slow}}, slowRoundTrip/2)
+		}
+		s.runTask(func(c *client, running *task) {
+			c.sessionServers = []*server{busy}
+			startTime, request := s.now, &wire.ReadFeedRequest{After: feedcursor.Earliest}
+			if err := (changefeed.Client{Runtime: c}).ReadRange(running, request, func(*wire.FeedPage) error { return nil }); err != nil {
+				t.Error(err)
+			}
+			if duration := s.now - startTime; duration > maxDuration {
+				violation = fmt.Errorf("a read of about %d pages took %v, expected at most %v", backlogPageCount, duration, maxDuration)
+			}
+		})
+		return violation
+	}))
 }

@@ -6,7 +6,16 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
+
+// drawLocalReassignment moves a shipment between two trucks of a linked depot.
+func (c *depotCluster) drawLocalReassignment(depot string) func(*txn.Tx) error {
+	trucks := c.random.Perm(trucksPerDepot)
+	return func(tx *txn.Tx) error {
+		return moveShipment(tx, depot, formatTruckKey(depot, trucks[0]), formatTruckKey(depot, trucks[1]))
+	}
+}
 
 // Each turn of the four slow clients takes as long as 50 of the others.
 func TestSlowClientsDoNotMakeTheOthersMiss(t *testing.T) {
@@ -18,12 +27,7 @@ func TestSlowClientsDoNotMakeTheOthersMiss(t *testing.T) {
 	for _, slow := range slowClients {
 		slow.hostDelay = 60 * time.Millisecond
 	}
-	drawReassignment := func() func(*txn.Tx) error {
-		trucks := c.random.Perm(trucksPerDepot)
-		return func(tx *txn.Tx) error {
-			return moveShipment(tx, depot, formatTruckKey(depot, trucks[0]), formatTruckKey(depot, trucks[1]))
-		}
-	}
+	drawReassignment := func() func(*txn.Tx) error { return c.drawLocalReassignment(depot) }
 	fast := c.startClientStream("fast", fastClients, 416, duration, drawReassignment)
 	slow := c.startClientStream("slow", slowClients, 28, duration, drawReassignment)
 	c.advance(duration + hotTimeout)
@@ -92,4 +96,22 @@ func TestDelayedClientGetsItsTurnsBack(t *testing.T) {
 			c.expectCommits(after, 100*time.Millisecond)
 		})
 	}
+}
+
+// The hottest depot of the peak. A tenth of its clients are on slow hosts, and each of their turns takes 120 ms.
+func TestHotDepotRefusesNoClientOnASlowHost(t *testing.T) {
+	t.Parallel()
+	const slowClientCount, duration = 6, 4 * time.Second
+	knownbug.ExpectFailure(t, checkAfterControl(t, func(hasSlowHosts bool) error {
+		c, depot := startDepotClusterWith(t, 3*time.Millisecond, 12, 64), formatDepotKey(0)
+		c.createLinkedDepot(depot)
+		for _, slow := range c.loadClients[:slowClientCount] {
+			if hasSlowHosts {
+				slow.hostDelay = 60 * time.Millisecond
+			}
+		}
+		reassignments := c.startStream("reassignments", 444, duration, func() func(*txn.Tx) error { return c.drawLocalReassignment(depot) })
+		c.advance(duration + hotTimeout)
+		return c.checkCommits(reassignments, hotTimeout)
+	}))
 }

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 	"github.com/dalmoor-freight/qgraph/internal/testing/mixedload"
 )
 
@@ -86,4 +88,35 @@ func TestResubscriptionsOfManyWatchersDoNotDelayCommits(t *testing.T) {
 	if t.Logf("a commit took %v with %d boards, and %v with one", actual, boardCount, baseline); actual > baseline+maxAddedDelay {
 		t.Errorf("expected at most %v more", maxAddedDelay)
 	}
+}
+
+// The target is 2 s with 500,000 subscriptions. This has 8% of both, because opening them all takes 27 s of CPU.
+// A watch of one key waits until its session server has sent the other watches' keys too.
+func TestSmallWatchResumesInTimeBesideManySubscriptionsOfItsShard(t *testing.T) {
+	t.Parallel()
+	const shardCount, boardCount, maxDelay, key = 8, 4, 160 * time.Millisecond, "{depot}/watched"
+	knownbug.ExpectFailure(t, checkAfterControl(t, func(hasManyKeys bool) error {
+		s, keysPerBoard, expected := startBoardCluster(t, 5, shardCount), 100, map[string]string{}
+		if hasManyKeys {
+			keysPerBoard = 10_000
+		}
+		leader := s.waitForLeader(keyspace.FindShard(key, shardCount)).server
+		survivors := s.listOtherServers(leader)
+		var boards []*board
+		for index := range boardCount {
+			keys := listNumberedKeys(fmt.Sprintf("{depot}/%d/", index), keysPerBoard)
+			boards = append(boards, s.startBoard(txn.WatchOptions{Keys: keys}, survivors[index:index+1]))
+		}
+		small := s.startBoard(txn.WatchOptions{Keys: []string{key}}, survivors[:1])
+		s.runFor(time.Second)
+		s.waitForBoards(append(boards, small), expected)
+		s.killServer(leader, false, time.Hour)
+		s.writeBoardValues(survivors, map[string]string{key: "edited"}, expected)
+		committedAt := s.now
+		s.waitForBoards([]*board{small}, expected)
+		if delay := small.shownAt["edited"] - committedAt; delay > maxDelay {
+			return fmt.Errorf("beside %d subscriptions, a change was visible after %v, expected at most %v", boardCount*keysPerBoard, delay, maxDelay)
+		}
+		return nil
+	}))
 }
