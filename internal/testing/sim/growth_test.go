@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // takeP99 returns the 99th percentile of the commits since the last call.
@@ -25,6 +26,27 @@ func (s *simulation) isBalanced() bool {
 	return leader != nil && leader.GetStatus().GetIsBalanced() && leader.GetLayout().Version == s.layout.Version
 }
 
+// startControlledCluster returns a cluster whose controllers have the settings of a real one.
+func startControlledCluster(serverCount, shardCount int, replaceAfter time.Duration) *sizedCluster {
+	c := newSizedCluster(serverCount, shardCount)
+	c.config.faults = []*faultKind{commandsFaultKind}
+	c.startCluster()
+	c.startAdministration()
+	for p := range c.allProcesses {
+		c.stopController(p)
+		c.administration.clockRate, c.administration.maxMoveCount, c.administration.replaceAfter = 1, 0, replaceAfter
+		c.startController(p)
+	}
+	return c
+}
+
+func (s *simulation) joinServers(count int) {
+	for number := range count {
+		name := fmt.Sprint("joined", number)
+		s.sendCommand(0, &wire.AdminRequest{Join: &wire.ServerInfo{Name: name, Address: name}})
+	}
+}
+
 // With -size-servers, the cluster grows to that many.
 func TestGrowthFromFiveToFiftyServersAtMostDoublesTheP99(t *testing.T) {
 	t.Parallel()
@@ -35,25 +57,14 @@ func TestGrowthFromFiveToFiftyServersAtMostDoublesTheP99(t *testing.T) {
 	if *isLong {
 		shardCount = *sizeShards
 	}
-	c := newSizedCluster(5, shardCount)
+	c := startControlledCluster(5, shardCount, 5*time.Second)
 	defer c.stopTasks()
-	c.config.faults = []*faultKind{commandsFaultKind}
-	c.startCluster()
-	c.startAdministration()
-	for p := range c.allProcesses { // restarts the controllers with the settings of a real cluster
-		c.stopController(p)
-		c.administration.clockRate, c.administration.maxMoveCount, c.administration.replaceAfter = 1, 0, 5*time.Second
-		c.startController(p)
-	}
 	load := c.startUniformLoad(commitRate, never/2)
 	c.runLong(2 * time.Second)
 	load.latencies = nil
 	c.runLong(2 * time.Second)
 	before, start := load.takeP99(t, "before"), c.now
-	for number := range finalCount - len(c.servers) {
-		name := fmt.Sprint("joined", number)
-		c.sendCommand(0, &wire.AdminRequest{Join: &wire.ServerInfo{Name: name, Address: name}})
-	}
+	c.joinServers(finalCount - len(c.servers))
 	for len(c.servers) < finalCount || !c.isBalanced() {
 		if c.runLong(250 * time.Millisecond); c.now-start > maxGrowthDuration {
 			t.Fatalf("the growth takes more than %v: %v", maxGrowthDuration, c.checkRebalanced())
@@ -70,6 +81,36 @@ func TestGrowthFromFiveToFiftyServersAtMostDoublesTheP99(t *testing.T) {
 		t.Errorf("the p99 was %v during the growth to %d servers, and %d transactions have not committed; expected at most twice %v, and only the last few",
 			during, len(c.servers), unfinishedCount, before)
 	}
+}
+
+// Each server runs for 5 ms, and then waits for a core for 120 ms on average, as 50 servers on three cores do.
+// The control has the same waits without the joins.
+func TestGrowthOfStarvedServersFailsFewTransactions(t *testing.T) {
+	t.Parallel()
+	const runTime, meanWait, duration = 5 * time.Millisecond, 120 * time.Millisecond, 20 * time.Second
+	knownbug.ExpectFailure(t, checkAfterControl(t, func(hasJoins bool) error {
+		c := startControlledCluster(5, 64, time.Hour)
+		defer c.stopTasks()
+		c.runLong(2 * time.Second)
+		load := c.startUniformLoad(50, duration)
+		if hasJoins {
+			c.joinServers(45)
+		}
+		nextPauseAt := map[*process]time.Duration{}
+		for end := c.now + duration + hotTimeout; c.now < end; c.runLong(runTime) {
+			for p := range c.allProcesses {
+				if c.now >= nextPauseAt[p] {
+					wait := time.Millisecond + time.Duration(c.random.ExpFloat64()*float64(meanWait))
+					p.pause(wait)
+					nextPauseAt[p] = c.now + wait + runTime
+				}
+			}
+		}
+		if failedCount := load.startedCount - load.committedCount; failedCount > load.startedCount/200 {
+			return fmt.Errorf("%d of %d transactions have not committed within %v, expected at most 0.5%%", failedCount, load.startedCount, hotTimeout)
+		}
+		return nil
+	}))
 }
 
 func countReplicasByServer(layout *wire.Layout) []int {

@@ -14,16 +14,8 @@ func TestDrainEndsBesideMoreThanFInvalidCertificates(t *testing.T) {
 	t.Parallel()
 	const drainTimeout = 30 * time.Second
 	knownbug.ExpectFailure(t, checkAfterControl(t, func(exceedsF bool) error {
-		c := newSizedCluster(9, 18)
+		c := startControlledCluster(9, 18, time.Hour)
 		defer c.stopTasks()
-		c.config.faults = []*faultKind{commandsFaultKind}
-		c.startCluster()
-		c.startAdministration()
-		for p := range c.allProcesses {
-			c.stopController(p)
-			c.administration.clockRate, c.administration.maxMoveCount, c.administration.replaceAfter = 1, 0, time.Hour
-			c.startController(p)
-		}
 		c.runLong(3 * time.Second)
 		others, invalidCount := c.listOtherServers(c.findLeader(0).server), c.config.faultTolerance
 		if exceedsF {
