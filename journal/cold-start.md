@@ -130,6 +130,8 @@ At 6 ms the rule gains nothing (1,035 and 1,029, 6 seeds), nor in groups at 14 m
 on the trucks. The second comparison cut those reruns from 83 to 23 per 94 views, but made each longer. A read-only view fails its validation in the same way, in one trace ten times in a row.
 Both should first take a turn in the depot's queue, and only then lock the other shards.
 A later simulation of one scattered depot, without moves or delay spikes, did not reproduce that: of 46 views one ran four times, and in a group they run up to three times too.
+With delay spikes and 444 reassignments a second, it does: 47 to 81% of the views that run as updates need a third run, against at most 11% in a group (nine seeds).
+`TestViewOfAScatteredHotDepotStopsItsQueueOnce` is expected to fail.
 
 **Moves were a wrong guess for long round trips.** In groups at 14 ms, the p50 is 1,080 ms, and 990 without any move. A client's turn comes after those of 63 others,
 so [the roofline](lock-handoff.md#roofline) is a p99 of 750 ms. A turn took about 22 ms instead of 14, and no single cause of that difference had over a tenth of the time. Nine in ten of those moves

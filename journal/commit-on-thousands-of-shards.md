@@ -42,6 +42,8 @@ Two further changes gained nothing measurable, and were dropped: not caching the
 With 8,192 shards and 1 GiB per server, an update of 10,000 objects now takes 115 ms. In a new cluster the first one still took 7 to 22 s, in up to 136 attempts. The servers were
 handing over thousands of leaderships, and each attempt probably met one. That is open.
 The simulator did not reproduce it: with 1,024 and 2,048 shards on three servers, no such commit ran more than twice while one server handed its shards over or took them back.
+Those handovers all ended within one attempt. With eight handovers every 10 ms, five commits on most of 1,024 shards take 32 to 56 runs, and five on eight shards take 5 to 7 (nine seeds).
+With 2,048 shards and 16 handovers every 10 ms, one missed its deadline of 3 s. `TestCommitOnMostShardsIsNotRetriedThroughoutHandovers` is expected to fail.
 
 ## A live coordinator releases the locks again
 

@@ -24,6 +24,8 @@ The last column is of `qgraph bench overload --groups --pin-servers 0-2 --server
 **What stands in the way.** One signal serves two cases. On a slow network, conflicts come from long transactions while cores are idle. On saturated cores, they displace useful work. The loop's delay separates these badly, because stolen time and bursts of packets lengthen it too.
 The next idea is to weigh conflicts by the loop's measured busy time. A client now obeys [the median grant, and a window per saturated server](slow-server-limits-all-transactions.md). Without any limit the rate was still under 90,000, with the tunnels at 1.3 cores per machine.
 
+`TestConflictsDoNotLimitIdleServersOnSlowHosts` is expected to fail. Stalls of 3 ms leave idle servers 55 to 77% of their rate if commits conflict, and 95 to 99% otherwise (nine seeds). Without the rule on conflicts they keep 98%.
+
 ## One server's refusal stopped a whole client
 
 In the runs with a milder rule, 785 refusals by servers came with 835,000 by clients. A single refusal capped the client's queue at no waiter for a second, whichever servers its other transactions needed.

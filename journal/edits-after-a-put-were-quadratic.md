@@ -21,4 +21,4 @@ TypeScript also blocked for over 20 s before a server refused 20,000 counters of
 
 **Limit.** Removing a reference that the put object has still costs the object's size.
 
-**Tests.** `TestReferencesAddedAfterAPutAllocateInProportionToTheirCount`, `TestEveryVersionOfEditedContentKeepsItsReferences` and TypeScript's `ref_edits.test.ts`.
+**Tests.** `TestReferencesAddedAfterAPutAllocateInProportionToTheirCount`, `TestEveryVersionOfEditedContentKeepsItsReferences` and TypeScript's `ref_edits.test.ts`. Without the fix, the first allocates 58 and 663 KB per reference instead of under 4, and the last needs 2,000 buffers instead of under 20.

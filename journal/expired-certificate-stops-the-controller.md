@@ -24,6 +24,7 @@ Slow servers can use up that number, so the leader of shard 0 also hands over wh
 **Limit.** With more than F invalid certificates, the others keep their shards, and a drain waits for the renewal. Each of them fails `/healthz`.
 `status` cannot ask them, and a model-run test saw it claim that 5 of 10 shards refused transactions while 6 of 6 writes committed. It now says that those shards are
 not known to serve (`TestShardBehindInvalidCertificatesIsNotDeclaredUnavailable`).
+In `TestDrainEndsBesideMoreThanFInvalidCertificates`, which is expected to fail, the replicas move, but the server is removed only after the renewal.
 
 `/readyz` ignores the certificate. A load balancer that verifies it fails its check anyway. Behind one that does not, the server still serves, and the
 expiry of all certificates would otherwise leave no server to route to.

@@ -25,6 +25,7 @@ The outage of a stalled disk is now stored only after a quarter of `--replace-af
 A rise of the stall time below 1 s is ignored, because clocks drift. `TestStalledDiskChangesFewLayouts` counted 18 layouts a minute before; see also `TestDriftOfAStallTimeIsNoProgress`.
 
 **Limits.** `can-stop` counts the server for the first 5 s. A server that has had nothing to write or read since the fault does not know of it.
+`TestDiskThatHasHungForThreeSecondsDoesNotCountTowardsAQuorum` and `TestHungDiskOfAnIdleServerDoesNotCountTowardsAQuorum` are expected to fail.
 
 **Tests.** `TestFollowerWhoseDiskHangsDoesNotCountTowardsAQuorum` and `TestServerIsReplacedOnlyWhileItsDiskMakesNoProgress`.
 

@@ -26,7 +26,7 @@ No tester saw a lost commit or a leak.
 | Snapshots | A lower limit failed backups. | [Undone](starting-backup-exceeds-a-small-memory-limit.md) |
 | Status | A split was reported after a power cut. | [Fixed](status-misjudged-outages.md) |
 | Memory | Slow clients blocked healthy ones, in four ways. | [Fixed](slow-clients-blocked-others.md), except for about 20 slow readers at 256 MiB |
-| Memory | Mixed large loads reached 1.3 times 256 MiB, and 1.6 times with scans of 50 MB and aborts. 68fca399 reached 1.7 times without those. | Open, without a test |
+| Memory | Mixed large loads reached 1.3 times 256 MiB, and 1.6 times with scans of 50 MB and aborts. 68fca399 reached 1.7 times without those. | Open. `TestSharesOfLargeLoadsFitInTheMemoryTogether` adds up the shares, and runs no load. |
 | Admission | Idle distant servers refused views, and a burst failed after a saturation. | [Fixed](view-outlasts-the-outage-limit.md), except while a round trip rises |
 | Admission | After a saturation, a stall of 1.7 s and the loss of a shard, 0 to 205 of 1,100 healthy updates were refused, against 0 to 74. The likely cause is that the stall raises the mean latency, which slows the limit's growth. | Open, without a test |
 
@@ -55,4 +55,4 @@ The median rate of plain code is 4 to 5% lower in both series, which is within t
 - HTTP uploads have 10 s from their start to get memory, so a long one cannot wait. Twenty slow gRPC watchers time out healthy watches, also on 68fca399.
 - Forty concurrent hot calls with key-prefix queries sometimes collapse. Two continually refused workers cut a hot object's rate by about 80%, also on 68fca399.
 - `qgraph demo` took over 50 s to end while all its servers were dead.
-- No planted bug covers `IsRetaining` of a call's record, and only its author has read the change to the model of wide attempts in `spec/commit`.
+- Only its author has read the change to the model of wide attempts in `spec/commit`.

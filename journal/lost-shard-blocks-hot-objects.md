@@ -71,7 +71,7 @@ through the session server for 2 s, in case that server was cut off. Now the pau
 Pausing only the requests that name the shard was rejected: a client does not know the shards of its index entries.
 
 On nine servers with 2 ms round trips, a hot object of that client kept 61, 67 and 62% of its closed-loop rate before, and 96, 113 and 101% after, in alternating runs on a busy machine. Its private objects keep 96 to 117%. None failed.
-The test is `TestLostShardPausesOnlyTheRoutingOfRepeatedCommits`.
+The test is `TestLostShardPausesOnlyTheRoutingOfRepeatedCommits`. It still passed when the session server's refusal was not recorded, which `TestRefusalByTheSessionServerEndsThePauseOfRouting` now catches.
 
 ## Cost
 
@@ -87,3 +87,5 @@ The simulator's `TestFailedMovesToALostShardDoNotBlockAHotObject`, `TestUpdatesO
 `TestHotObjectsKeepTheirRateWhileAnotherShardHasNoMajority`, `TestOutageThatNoTransactionMeetsRefusesNoLock` and `TestEveryRefusalReleasesItsAdvisoryLock`. The last ends a locked run in 15 ways, with and without a range right, and allows no lock to expire.
 
 A new leader now retains all inherited records, so the planted bug `call_record_not_retained` had no effect any more, and 12 minutes of seeds did not catch it. It now omits the wait for a call's acknowledgement, and is caught.
+A planted bug that clears `IsRetaining` of a call's record would still have no effect. Only a coordinator's `Decide` reads that flag, and a commit cannot have the ID of a call. In 200 seeds each of the mixed workload and of
+sequenced calls, no such `Decide` named a call. `coordinator_releases_retained_record` ignores the flag of every record instead, and is caught.

@@ -95,5 +95,7 @@ Three earlier clusters, with 2.3 million objects and one run per row, guided the
 - **More rounds than the limit has.** A tenth of the transactions have several shards. A commit takes 14 to 16 frames against the limit's 8 to 10, and tunnels take 36 to 41% of each machine. Three or four relays of watches send ten times the median's messages.
 - **Turns on hot depots.** The client's round trip was 64 s of the 81 s that the third plain run's 13,943 turns recorded, and only 8,761 of them committed. Three drivers had 33 to 88% of each run's hot misses.
   [A turn cannot be shorter than its client's round trip](turns-on-hot-objects.md#what-stands-in-the-way). The next idea is to find why 37% of the turns commit nothing.
+  `TestHotDepotRefusesNoClientOnASlowHost` is expected to fail: with a tenth of the clients slow, 13 to 60 of about 1,800 reassignments are refused (nine seeds).
 - **Stolen time that comes and goes.** A server is relieved only after seconds, and a handover pauses its shard for about five round trips.
+  No test shows the elections. Twenty simulated servers, of which two lost half of their CPU and the others steadily up to 40%, had 0 to 3 in the 20 s after the warm-up, all handovers.
 - **Overload.** The first seconds' waits are [as long as a burst's may be](slow-first-refusals.md#what-no-rule-can-do). The run of 8 s did not show when they end.

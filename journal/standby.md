@@ -141,6 +141,7 @@ It is now the backup's reader, which reads ranges of time in parallel. The write
 One run had 30 servers in each cluster, round trips of 2 ms, the large fleet without groups, two indexes, and 35,000 to 37,000 transactions a second. **The lag rose to 21 s in 30 s**, and the promotion took 5.8 s.
 A backup's lag rose to 18 s in a like run, and fell once the load had ended. The servers were half idle, and reading the change log took about 1% of their CPU. So I infer that the shared reader was limited by latency:
 a round of 16 ranges waits for the slowest of 480 requests. It now reads two ranges per server, up to 64, which is not measured.
+`TestSlowServerDoesNotDelayEachPageOfTheFeed`, which is expected to fail, shows that limit for one reader: each page waits for the slowest leader, even if that has no change. That this caused the lag remains an inference.
 
 Next ideas, none measured:
 

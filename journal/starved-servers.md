@@ -18,3 +18,5 @@ if that process has run for a tenth of the delay. A server that answers polls bu
 One more case was fixed afterwards: a server whose last report had shown it catching up counted as stalled while its polls failed. A third repetition then marked none. Fifty servers on three cores still do not finish growing within 90 s, and most shards are unavailable at times.
 
 **Tests.** `TestServerThatAnswersOnlyItsPeersIsNotReplaced` and the two after it.
+`TestGrowthOfStarvedServersFailsFewTransactions` is expected to fail: 1 to 7% of its transactions miss, against at most 0.1% with the same waits for cores and no joins (13 seeds).
+In like simulations at most a quarter of the shards were unavailable at once, so it shows a milder form.

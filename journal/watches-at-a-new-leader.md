@@ -62,6 +62,7 @@ under `bench regional --groups --hot-uniform --rate 1000 --watchers 1500 --shard
 - Each replica records each write in a table. That was not measured.
 - A push shares fewer frames with a tick's other messages: 9 to 11% more batches on nine nearly idle simulated servers, and no more at the simulated peak.
 - A watcher waits until its session server has sent all keys of its shard, at up to 200,000 a second per leader. So 500,000 subscriptions on one shard still miss the target of 2 s.
+  The simulator took 2.7 s with 520,000. `TestSmallWatchResumesInTimeBesideManySubscriptionsOfItsShard` has 40,000, and is expected to fail. It passes without the limit of 2,048 per tick.
 - The table has 8,192 slots. If an executor applies more writes during the gap, most keys get answers again, as they do after a checkpoint that is newer than the resume time.
 - Live queries still ask a new leader for a page of each member, and prefixes are scanned again.
 
