@@ -16,11 +16,11 @@ Model-run tests found all of them. The tests are in `internal/base/schema`.
 - To refuse lone surrogates would have been shorter, but JavaScript writes one whenever it cuts a string inside a pair, and 65449ab accepts that. A pattern that compiles only with U+FFFD in their place keeps that reading.
 - `duration` still accepts a skipped unit, as in `PT1H30S`. The grammar of RFC 3339 lacks that, but ISO 8601 has it and Java writes it.
 
-## Open
+## A stored cycle
 
-A later model-run test found one more case. It has a test that is expected to fail, and no fix was built.
-
-- A stored `meta/core` schema with a cycle in a keyword that its dialect ignored no longer compiles, and refuses every write until it is replaced. To read it in its dialect would disable its other keywords again.
+A later model-run test found that a stored `meta/core` schema with a cycle in a keyword that its dialect ignores no longer compiled, and refused every write. A stored schema that does not compile
+as draft 2020-12 now keeps its declared dialect, and so checks what it did in 65449ab, which omits `type`. To cut the cycle instead was rejected: what remains depends on the reference that is cut.
+`TestStoredSchemaWithACycleInAnIgnoredKeywordAcceptsValues` shows it.
 
 ## Stored objects
 

@@ -82,10 +82,27 @@ func Compact(text string) string {
 }
 
 // Compile returns an error that is meant for the document's author if that is invalid.
-func Compile(text string) (*Schema, error) { return compileText(text, false) }
+func Compile(text string) (*Schema, error) { return compileText(text, refuseOtherDialects) }
 
-// compileText with isStored also takes the dialects that 65449ab accepted, and reads them as draft 2020-12.
-func compileText(text string, isStored bool) (*Schema, error) {
+// dialectMode is the treatment of a "$schema" that only 65449ab accepted.
+type dialectMode int
+
+const (
+	refuseOtherDialects  dialectMode = iota
+	replaceOtherDialects             // by draft 2020-12
+	keepOtherDialects
+)
+
+// compileStored keeps other dialects only if the document has no meaning in draft 2020-12, because it would refuse every value.
+func compileStored(text string) (*Schema, error) {
+	compiled, err := compileText(text, replaceOtherDialects)
+	if err != nil {
+		return compileText(text, keepOtherDialects)
+	}
+	return compiled, nil
+}
+
+func compileText(text string, mode dialectMode) (*Schema, error) {
 	if text = Compact(text); len(text) > MaxDocumentBytes {
 		return nil, fmt.Errorf("the schema has %d bytes; the limit is %d", len(text), MaxDocumentBytes)
 	}
@@ -96,10 +113,10 @@ func compileText(text string, isStored bool) (*Schema, error) {
 	var root *jsonschema.Schema
 	declaredNames := map[string]bool{}
 	if err == nil {
-		root, err = compileStrictly(document, declaredNames)
+		root, err = compileStrictly(document, declaredNames, mode)
 	}
-	for isStored && errors.Is(err, errOtherDialect) {
-		root, err = compileStrictly(document, declaredNames)
+	for mode == replaceOtherDialects && errors.Is(err, errOtherDialect) {
+		root, err = compileStrictly(document, declaredNames, mode)
 	}
 	if err == nil && !countSteps(root, nil, walkPosition{}, new(MaxValueSteps)) {
 		err = errors.New("its references form a cycle, or expand to too many subschemas")
@@ -124,7 +141,7 @@ var (
 // compileStrictly takes a document that has passed checkDialect. It gives every subschema the rules of that dialect,
 // because the library ignores the later keywords in an earlier draft, and lets "$ref" name any part of the document.
 // Before it returns errOtherDialect, it removes at least one such "$schema" from document.
-func compileStrictly(document any, declaredNames map[string]bool) (*jsonschema.Schema, error) {
+func compileStrictly(document any, declaredNames map[string]bool, mode dialectMode) (*jsonschema.Schema, error) {
 	members, _ := document.(map[string]any)
 	if draft, _ := members["$schema"].(string); draft7Pattern.MatchString(draft) {
 		delete(members, "$schema")
@@ -136,7 +153,7 @@ func compileStrictly(document any, declaredNames map[string]bool) (*jsonschema.S
 		s := context.Enqueue(nil)
 		// A dialect such as meta/core has that draft's version, but only some of its keywords.
 		dialect, isDeclared := source["$schema"].(string)
-		if isDeclared && !draft2020Pattern.MatchString(dialect) && (s.DraftVersion != 2020 || !draft7Pattern.MatchString(dialect)) {
+		if isDeclared && mode != keepOtherDialects && !draft2020Pattern.MatchString(dialect) && (s.DraftVersion != 2020 || !draft7Pattern.MatchString(dialect)) {
 			delete(source, "$schema")
 			hasOtherDialect = true
 		}

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 const shipmentSchema = `{
@@ -260,10 +259,13 @@ func TestLoneSurrogateIsOneCharacterThatEqualsNoOther(t *testing.T) {
 func TestStoredSchemaWithACycleInAnIgnoredKeywordAcceptsValues(t *testing.T) {
 	set := CompileSet(&wire.Schema{Document: `{"$schema": "https://json-schema.org/draft/2020-12/meta/core", "allOf": [{"$ref": "#"}]}`})
 	_, violation, err := set.CheckValue("key", `1`, new(MaxValueSteps))
-	if violation != nil {
-		err = errors.New(violation.Message)
+	if violation != nil || err != nil {
+		t.Errorf("got the violation %v and the error %v, expected neither", violation, err)
 	}
-	knownbug.ExpectFailure(t, err)
+	set = CompileSet(&wire.Schema{Document: `{"allOf": [{"$ref": "#"}]}`})
+	if _, violation, err = set.CheckValue("key", `1`, new(MaxValueSteps)); violation == nil && err == nil {
+		t.Error("a cycle in draft 2020-12 has accepted a value")
+	}
 }
 
 func TestOnlySelectedBranchesOfARecursiveSchemaCount(t *testing.T) {

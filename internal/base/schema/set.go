@@ -28,7 +28,7 @@ type member struct {
 func CompileSet(sources ...*wire.Schema) *Set {
 	set := new(Set)
 	for _, source := range sources {
-		compiled, err := compileText(source.Document, true)
+		compiled, err := compileStored(source.Document)
 		set.members = append(set.members, member{source.Prefix, compiled, err})
 	}
 	return set
