@@ -104,7 +104,7 @@ and from whether its test is still expected to fail. It ran no reproduction agai
 | A paused worker of a consumer acts after it has lost its lease. | [no fix possible](weakened-promises.md#the-limits) |
 | A majority that is cut off runs a replaced function, and honours revoked credentials. | [no fix possible](rights-of-a-cut-off-server.md) |
 | A worker that is still downloading 7.5 s after a failover loses its lease. | [not reached](weakened-promises.md#the-limits) |
-| Different lone surrogates compare equal under a schema. | [not reached](schemas-misjudged-values.md#open) |
+| Different lone surrogates compare equal under a schema. | [not reached](schemas-misjudged-values.md) |
 | An unwritten object has its lower version again after a switch back. | [not reached](numbers-across-promotions.md#what-remains) |
 | After a promotion with a slow clock, new cursors may sort before lost ones. | [not reached](numbers-across-promotions.md#what-remains) |
 | Until its replacement is built, a `:nocase` index can order Cherokee values wrongly. | [not reached](migration-of-defective-indexes.md) |
@@ -350,7 +350,7 @@ and from whether its test is still expected to fail. It ran no reproduction agai
 | A cursor can expire for a time marker alone. | [not reached](changes-as-replica-state.md) |
 | A killed backup at another mount point leaves its consumer. | [not reached](orphan-consumer-of-overlapping-writers.md) |
 | A continuous backup does not report a lost file with only a time marker. | [not reached](backup-and-deployment-limits.md) |
-| A stored `meta/core` schema with a cycle refuses every write. | [not reached](schemas-misjudged-values.md#open) |
+| A stored `meta/core` schema with a cycle refuses every write. | [not reached](schemas-misjudged-values.md) |
 | An import with rights to a prefix causes denied requests. | [not reached](open-bugs-of-imports-and-upgrades.md) |
 | An import that swaps unique values through a deletion is refused. | [not reached](open-bugs-of-imports-and-upgrades.md) |
 | A directory of 141b739 is migrated although no member answers. | [not reached](open-bugs-of-imports-and-upgrades.md) |

@@ -29,12 +29,13 @@ So the same callers count as slow, but up to ten times sooner.
 
 | readers of 10 MB | a scan of 3 MB, before | after, median and longest | peak MiB, before and after |
 |---|---|---|---|
-| 20 with gRPC, at 16 Mbit/s | 9.1 s | 0.2 and 2.2 s | 233 and 343 |
+| 20 with gRPC, at 16 Mbit/s, three alternating runs | 6.4 to 9.1 s; refusals in two runs | 0.2 to 1.9 s, and 4.0 s | 229 to 240, and 337 to 351 |
 | 20 with gRPC, at 8 Mbit/s | 4.5 s, or refused | 0.1 and 3.1 s | 250 and 336 |
-| 24 with JSON, at 16 Mbit/s | 8.6 s, or refused | 3.4 and 4.7 s | 246 and 286 |
+| 24 with JSON, at 16 Mbit/s, three alternating runs | 8.6 to 9.1 s, or refused | 1.4 to 3.4 s, and 4.7 s | 235 to 250, and 286 to 321 |
 | 20 with JSON, at full speed | 2.3 s | 2.0 and 2.3 s | 227 and 236 |
 
-**Cost.** The slow readers now all hold their responses, so the server exceeds a `--memory` of 256 MiB by a third. Their limit is unchanged, and 68fca399 reached 524 to 597 MiB.
+**Cost.** The slow readers now all hold their responses, so the server exceeds a `--memory` of 256 MiB by up to 37%. Their limit is unchanged, and 68fca399 reached 524 to 597 MiB.
+No read was refused, but on four busy cores the first ones still wait for seconds. A watch's slow reader is still recognized only after 1 s.
 Not built: smallest first, because a scan's size is unknown while it waits; and newest first, which would starve the slow readers.
 Tests: `TestManySlowReadersDoNotDelayALargeRead` and `TestOnlyAResponseThatWouldExceedSlowTransferTimeIsSlow`.
 
