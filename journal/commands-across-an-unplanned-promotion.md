@@ -13,6 +13,9 @@ The test also showed that an import failed with an unknown outcome if a batch wa
 
 The first fix compared only the first and the last cluster. A second test showed that it missed an unplanned promotion that was followed by a return to the first site.
 
+A third test lost the promoted site before it had fenced the first one, which then made a planned switch. The import exited with 0, and a third of its rows were lost. The last check passed, because the switch's former primary was the import's first.
+Remembering a failed check would miss a cluster that is lost between a batch and its check. So the connection pool counts its changes of cluster, and a planned switch must be the only change since the last check.
+
 **Cost.** An import without a promotion sends no further request. One that commits nothing between two planned switches fails, although nothing is lost.
 
-**Tests.** `TestWaitForASchemaEndsInAnotherCluster` and `TestImportSurvivesOnlyALosslessPromotion` in `test/standby`, and TypeScript's "the wait for a schema does not take the counts of another cluster".
+**Tests.** `TestWaitForASchemaEndsInAnotherCluster`, `TestImportSurvivesOnlyALosslessPromotion` and `TestImportFailsAfterAnAbandonedPromotion` in `test/standby`, and TypeScript's "the wait for a schema does not take the counts of another cluster".

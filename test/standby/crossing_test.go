@@ -61,3 +61,38 @@ func TestImportSurvivesOnlyALosslessPromotion(t *testing.T) {
 		})
 	}
 }
+
+// The last switch is planned, and its former primary is the one on which the import has begun.
+func TestImportFailsAfterAnAbandonedPromotion(t *testing.T) {
+	north, south, _ := startPair(t)
+	for _, sites := range [][2]site{{south, north}, {north, south}} { // afterwards each lists the other as its ancestor
+		sites[0].expectSuccess("cluster", "promote")
+		sites[1].waitUntilCurrent()
+	}
+	west := north.startStandby()
+	connected := connectSession(t, north, south, west)
+	losses, err := connected.NewLossDetector(newStepContext(t))
+	requireNoError(t, err)
+	waitForCluster := func(target site) {
+		expectedID := target.fetchClusterID()
+		waitUntil(t, func() error {
+			connection, err := connected.GetSessionServerConnection(newStepContext(t))
+			if err == nil && fmt.Sprintf("%016x", connection.GetClusterID()) != expectedID {
+				err = fmt.Errorf("the session uses cluster %016x, expected %s", connection.GetClusterID(), expectedID)
+			}
+			return err
+		})
+	}
+
+	north.forEachServer(north.Kill)
+	south.expectSuccess("cluster", "promote", "--accept-loss")
+	waitForCluster(south)
+	south.forEachServer(south.Kill)
+	north.forEachServer(north.Restart)
+	west.waitUntilCurrent()
+	west.expectSuccess("cluster", "promote", "--expire-consumers")
+	waitForCluster(west)
+	if err := losses.Check(newStepContext(t)); err == nil || !strings.Contains(err.Error(), "may lack earlier commits") {
+		t.Errorf("got %v, expected that the cluster may lack earlier commits", err)
+	}
+}

@@ -31,6 +31,7 @@ type Connection struct {
 	server              uint32 // its ID, or 0 if the server does not tell
 	ancestorClusterIDs  []uint64
 	term                uint64
+	clusterChangeCount  uint64
 	binaryVersion       wire.ClusterVersion
 	isAddressAdvertised bool // address is a server's own, and not a load balancer's
 
@@ -73,6 +74,9 @@ func (c *Connection) GetClusterID() uint64 { return c.sessionServer.ClusterID }
 
 // GetTerm returns the term of the server's cluster, as of the handshake.
 func (c *Connection) GetTerm() uint64 { return c.term }
+
+// GetClusterChangeCount returns how often the pool had changed its cluster when c became its session server connection.
+func (c *Connection) GetClusterChangeCount() uint64 { return c.clusterChangeCount }
 
 // GetStream returns the result of Environment.Dial.
 func (c *Connection) GetStream() Stream { return c.stream }

@@ -27,6 +27,7 @@ type sessionServerState struct {
 
 	clusterID, term    uint64
 	ancestorClusterIDs []uint64
+	clusterChangeCount uint64
 	discovered         []string
 	isRediscoveryDue   bool   // see scheduleRediscoveryLocked
 	lastAddress        string // of the current or last session server
@@ -177,6 +178,10 @@ func (p *Pool) adoptStandbyLocked() {
 		moveDelay = 0
 	}
 	p.standby, p.lastAddress, p.reporterAddress = nil, c.address, ""
+	if p.clusterID != c.sessionServer.ClusterID {
+		p.clusterChangeCount++
+	}
+	c.clusterChangeCount = p.clusterChangeCount
 	p.clusterID, p.term, p.ancestorClusterIDs = c.sessionServer.ClusterID, c.term, c.ancestorClusterIDs
 	p.adoptedAt, p.isSessionServerRejected = p.environment.GetMonotonicTime(), false
 	p.nextSearchAt, p.searchDelay, p.advisedServer = 0, 0, 0

@@ -9,7 +9,7 @@ import (
 )
 
 // primary identifies a cluster between two promotions.
-type primary struct{ clusterID, term uint64 }
+type primary struct{ clusterID, term, clusterChangeCount uint64 }
 
 // LossDetector finds the promotions that may have lost a session's commits. It is safe for concurrent use.
 type LossDetector struct {
@@ -29,7 +29,7 @@ func (s *Session) getPrimary(ctx context.Context) (primary, error) {
 	if err != nil {
 		return primary{}, err
 	}
-	return primary{connection.GetClusterID(), connection.GetTerm()}, nil
+	return primary{connection.GetClusterID(), connection.GetTerm(), connection.GetClusterChangeCount()}, nil
 }
 
 // Check returns nil if the session's cluster has all its commits. It can follow one planned switch since its last success.
@@ -46,7 +46,9 @@ func (d *LossDetector) Check(ctx context.Context) error {
 	}
 	role := response.GetLayout().GetClusterRole()
 	last := role.GetSuccession()
-	if former := last.GetFormer(); role.GetTerm() != next.term || last.GetFirstCursor() == "" || d.current != (primary{former.GetId(), former.GetTerm()}) {
+	// A cluster that the session has used in between may have commits that neither of the others has.
+	former := primary{last.GetFormer().GetId(), last.GetFormer().GetTerm(), next.clusterChangeCount - 1}
+	if role.GetTerm() != next.term || last.GetFirstCursor() == "" || d.current != former {
 		return fmt.Errorf("cluster %016x has been promoted, and may lack earlier commits", next.clusterID)
 	}
 	d.current = next
