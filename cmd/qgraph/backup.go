@@ -90,7 +90,7 @@ func newBackupCommand() *cobra.Command {
 			"to FILE, or to standard output if FILE is -. The backup has every commit that was acknowledged before it began, and no part\n" +
 			"of a transaction. Writes are not held back. FILE is replaced only once the backup is complete.\n\n" +
 			"With --continuous, keep writing full backups and every commit to ARCHIVE until interrupted. `restore` and `export` can\n" +
-			"then read its state as of a cursor, or of a time at which every shard was available.\n" + archiveHelp,
+			"then read its state as of any cursor or second.\n" + archiveHelp,
 		Example: "  qgraph backup fleet.backup\n  qgraph backup --continuous s3://backups/fleet --encrypt-to age1...",
 		Args:    cobra.ExactArgs(1),
 	}

@@ -117,7 +117,7 @@ func (s *serverSettings) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&config.Zone, "zone", "", "failure domain, such as a rack; replica sets are spread over zones")
 	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "`HOST:PORT` of one or more servers of the cluster to join; a member uses them to find servers whose addresses have changed")
 	flags.DurationVar(&config.ReplaceAfter, "replace-after", controller.DefaultReplaceAfter, "how long a server may be down before its replicas are rebuilt on others")
-	flags.Var((*byteSize)(&config.MemoryBytes), "memory", "soft limit of resident memory, which also sizes the caches; a server needs about 128MiB; the default is lowered to 3/4 of a smaller machine or container")
+	flags.Var((*byteSize)(&config.MemoryBytes), "memory", "limit of resident memory, which also sizes the caches; a server needs about 128MiB; the default is lowered to 3/4 of a smaller machine or container")
 	flags.IntVar(&s.cpuCount, "cpus", 0, "threads that run at once (default: all available cores)")
 	flags.DurationVar(&config.ErasureInterval, "erasure-interval", 0, "longest time between two rewrites of the data files, which erase deleted values (default 24h)")
 	flags.DurationVar(&config.CheckpointInterval, "checkpoint-interval", 0, "longest time between checkpoints; shorter restarts faster and writes more (default 1m)")
