@@ -16,9 +16,18 @@ all later files.
 **Cost.** One refused request per locked version and attempt, 16 at a time. A lock of 30 days with a `--keep` of 7 makes that up to two
 million, and a full backup that falls due meanwhile waits. This was not run against a real service.
 
-**Stays.** A locked version outlives `--keep` until its lock ends, which is the purpose of a lock. Google Cloud Storage's soft-deleted
-objects cannot be deleted before their time by any request. Whether its noncurrent ones can be listed through its S3 interface could not be
-tested without the service, so the manual asks for a lifecycle rule.
+**Stays.** A locked version outlives `--keep` until its lock ends, which is the purpose of a lock.
 
 **Tests.** `TestLockedVersionKeepsOnlyItsOwnFile` in `internal/admin/objectstore`, and `TestLockedFullBackupKeepsOnlyItsOwnChanges` in
 `internal/admin/archive`.
+
+## Google Cloud Storage
+
+**Noncurrent objects.** The service lists versions in its own format, unless a header asks for Amazon's. With a mock of that, the expiry failed with
+"unrecognized option:Marker", and deleted no version. It now sends the header to that service, under its `x-amz` name: other clients' sources say that the documented `x-goog` name
+is refused beside an S3 signature. That costs no request. **This was not run against the service.** Its reference names only the parameter `generation` for a deletion, and the client library can send only
+`versionId`. So the manual still asks for a lifecycle rule. The test is `TestDeleteVersionsErasesNoncurrentObjectsOfGoogleCloudStorage`.
+
+**Soft delete has no fix.** By the service's manual it is on by default, and a soft-deleted object cannot be deleted before its time, not even by a lifecycle rule, which our manual had wrongly advised.
+Overwriting first does not help, because overwritten content is kept too. The reference of the S3 interface has no parameter for the policy, so the command cannot report it either.
+`TestDeleteVersionsErasesSoftDeletedObjectsOfGoogleCloudStorage` is expected to fail.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/pipeline"
 )
@@ -121,6 +122,10 @@ func (s s3Store) DeleteVersions(ctx context.Context, directory string, isSelecte
 	}
 	var contents, deleteMarkers []fileVersion
 	options := minio.ListObjectsOptions{Prefix: s.getKey(directory) + "/", Recursive: true, WithVersions: true}
+	if s3utils.IsGoogleEndpoint(*s.client.EndpointURL()) {
+		// It lists generations in its own format otherwise. It refuses the header's x-goog name beside the x-amz headers of a signature.
+		options.Set("X-Amz-Interop-List-Objects-Format", "enabled")
+	}
 	err = s.listObjects(ctx, options, func(object minio.ObjectInfo) {
 		switch {
 		case !isSelected(strings.TrimPrefix(object.Key, options.Prefix)):

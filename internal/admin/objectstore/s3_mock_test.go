@@ -20,6 +20,8 @@ import (
 	"github.com/minio/minio-go/v7"
 )
 
+const googleHost = "storage.googleapis.com"
+
 // objectVersion is a delete marker if content is nil.
 type objectVersion struct {
 	id      string
@@ -31,14 +33,22 @@ type mockBucket struct {
 	// intercept, unless it is nil, may answer a request, or return the writer for the regular response.
 	intercept   func(http.ResponseWriter, *http.Request) http.ResponseWriter
 	isVersioned bool
+	// isGoogle selects that service's own format for a listing of versions, unless a header asks for Amazon's.
+	isGoogle bool
+	// hasSoftDelete moves the deleted objects of an unversioned bucket to softDeleted.
+	hasSoftDelete bool
 
 	mutex        sync.Mutex
 	versions     map[string][]objectVersion // by key, the oldest first
+	softDeleted  []objectVersion
 	versionCount int
 	parts        map[string][]byte
 }
 
 func (b *mockBucket) addVersion(key string, content []byte) {
+	if b.hasSoftDelete {
+		b.softDeleted = append(b.softDeleted, b.versions[key]...)
+	}
 	if !b.isVersioned {
 		delete(b.versions, key)
 	}
@@ -92,6 +102,8 @@ func (b *mockBucket) handleRequestLocked(response http.ResponseWriter, request *
 		_, _ = fmt.Fprint(response, "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
 	case query.Has("versioning"):
 		_, _ = fmt.Fprint(response, "<VersioningConfiguration/>")
+	case query.Has("versions") && b.isGoogle && request.Header.Get("X-Amz-Interop-List-Objects-Format") != "enabled":
+		_, _ = fmt.Fprint(response, "<ListBucketResult><Marker/><Version><Key>fleet/full/expired</Key><Generation>1</Generation></Version></ListBucketResult>")
 	case key == "":
 		b.writeListing(response, query)
 	case request.Method == http.MethodPut && request.ContentLength < 0:
@@ -142,7 +154,7 @@ func startMockBucket(t *testing.T, host string) (*mockBucket, s3Store) {
 	clearEnvironment(t)
 	t.Setenv("AWS_ACCESS_KEY_ID", "test")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
-	bucket := &mockBucket{versions: map[string][]objectVersion{}, parts: map[string][]byte{}}
+	bucket := &mockBucket{versions: map[string][]objectVersion{}, parts: map[string][]byte{}, isGoogle: host == googleHost}
 	server := httptest.NewTLSServer(bucket)
 	t.Cleanup(server.Close)
 	opened, err := Open("s3://backups/fleet?region=test&endpoint=" + server.URL)

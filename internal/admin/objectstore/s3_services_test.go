@@ -13,11 +13,13 @@ import (
 	"testing"
 	"testing/iotest"
 	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // The client library selects its upload method by the host name. Every connection goes to the mock.
 func TestContentOfUnknownLengthIsUploadedToEachService(t *testing.T) {
-	for _, host := range []string{mockHost, "storage.googleapis.com"} {
+	for _, host := range []string{mockHost, googleHost} {
 		bucket, store := startMockBucket(t, host)
 		store.partBytes = 10
 		for _, size := range []int{0, 9, 10, 25} {
@@ -57,6 +59,30 @@ func TestDeleteVersionsErasesOnlyTheSelectedFiles(t *testing.T) {
 			t.Errorf("%s has %d versions, expected %d", key, actual, expected)
 		}
 	}
+}
+
+func TestDeleteVersionsErasesNoncurrentObjectsOfGoogleCloudStorage(t *testing.T) {
+	bucket, store := startMockBucket(t, googleHost)
+	bucket.isVersioned, store.retryTimeout = true, 0
+	requireNoError(t, store.Put(t.Context(), "full/expired", strings.NewReader("value")))
+	requireNoError(t, store.Delete(t.Context(), "full/expired"))
+	requireNoError(t, store.DeleteVersions(t.Context(), "full", func(string) bool { return true }))
+	if versions := bucket.versions["fleet/full/expired"]; len(versions) > 0 {
+		t.Errorf("the file has the versions %v, expected none", versions)
+	}
+}
+
+// With soft delete, the service keeps what a deletion removes, and no request of its S3 interface lists or deletes that.
+func TestDeleteVersionsErasesSoftDeletedObjectsOfGoogleCloudStorage(t *testing.T) {
+	bucket, store := startMockBucket(t, googleHost)
+	bucket.hasSoftDelete = true
+	requireNoError(t, store.Put(t.Context(), "full/expired", strings.NewReader("value")))
+	requireNoError(t, store.Delete(t.Context(), "full/expired"))
+	var violation error
+	if err := store.DeleteVersions(t.Context(), "full", func(string) bool { return true }); err == nil && len(bucket.softDeleted) > 0 {
+		violation = fmt.Errorf("the bucket keeps %d deleted objects, and the expiry has reported nothing", len(bucket.softDeleted))
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 func TestEndpointVariablesHaveTheUsualPrecedence(t *testing.T) {
