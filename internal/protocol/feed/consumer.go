@@ -95,6 +95,7 @@ func (c *consumer) handleReceive(request *wire.FeedRequest, reply replyFunc) {
 	c.usedAt = c.table.Process.Now
 	r := &receive{ReceiveRequest: request.Receive, reply: reply, deadline: c.usedAt + request.GetWait()}
 	c.cancelReceive(r.Receipt)
+	c.recordReceipt(r.Receipt)
 	switch index := slices.IndexFunc(c.leases, func(l *lease) bool { return l.receipt == r.Receipt }); {
 	case c.failure != nil:
 		reply(&wire.Response{Failure: c.failure})
@@ -153,7 +154,7 @@ func (c *consumer) settle(request *wire.SettleRequest) (isValid bool) {
 		return l.id == request.Lease || request.Lease == 0 && l.receipt == request.Receipt
 	})
 	switch {
-	case index < 0 && isRenewal && request.Lease != 0 && c.renewInheritedLease():
+	case index < 0 && isRenewal && (request.Lease != 0 || !c.isKnownReceipt(request.Receipt)) && c.renewInheritedLease():
 		return true
 	case index < 0:
 		return slices.Contains(c.acknowledgedLeases, request.Lease)

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"slices"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -17,6 +18,8 @@ type failoverState struct {
 	// storedMaxLease is at most the stored bound, also while a transaction changes that.
 	storedMaxLease time.Duration
 	isStoring      bool
+	// receipts has those of the last receives that have arrived while inherited applies.
+	receipts []uint64
 }
 
 // leaseBound is an upper bound of lease durations that applies until expiresAt.
@@ -53,6 +56,20 @@ func (c *consumer) prepareLease(duration time.Duration) bool {
 		})
 	}
 	return duration <= f.storedMaxLease && now >= f.inherited.expiresAt
+}
+
+func (c *consumer) recordReceipt(receipt uint64) {
+	if f := &c.failover; c.table.Process.Now >= f.inherited.expiresAt {
+		f.receipts = nil
+	} else if !slices.Contains(f.receipts, receipt) {
+		f.receipts = append(f.receipts[max(len(f.receipts)-maxWaitingCount, 0):], receipt)
+	}
+}
+
+// isKnownReceipt tells the renewal of an idle worker from that of one which downloads an earlier leader's page. Only the
+// receive of the idle one has reached this leader.
+func (c *consumer) isKnownReceipt(receipt uint64) bool {
+	return slices.Contains(c.failover.receipts, receipt) || slices.ContainsFunc(c.waiting, func(r *receive) bool { return r.Receipt == receipt })
 }
 
 // renewInheritedLease restarts the timeout of the earlier leaders' leases, and reports false if they have expired.
