@@ -34,7 +34,7 @@ No fix was tried for the three bugs that are new in this list: the further 2 s, 
 |---|---|
 | Overload with long timeouts | **A bug, moved to the README.** No rule serves every growing pool and also refuses every overload early. But the brief demands only the second, and b69ded6 passed the test. |
 | A new replica copies its changes before it votes. | **A bug, moved to the README.** It is the cost of a fix for lost changes. [The journal](changes-as-replica-state.md#how-a-replica-gets-its-changes) rejects one way to vote first, and does not show that none is safe. It has no test. |
-| A paused worker loses its lease. | A limit. The cluster cannot tell a paused worker from a dead one, so it must give the batch to another or stop for ever. Only the target of the handler's effects can refuse a late one, by its cursor. The manual of 65449ab said so too. A worker that is still downloading after a failover is not paused, so that case is a bug. |
+| A paused worker loses its lease. | A limit. The cluster cannot tell a paused worker from a dead one, so it must give the batch to another or stop for ever. Only the target of the handler's effects can refuse a late one, by its cursor. The manual of 65449ab said so too. A worker that is still downloading after a failover is not paused, so that case was a bug, and is [fixed](slow-download-outlasts-the-lease.md#after-a-failover). |
 | An update of over 4 s fails on a busy object. | A limit. It can commit only if all other writers wait for that long, so [some bound is needed](updates-that-outlast-their-lease.md), and the error is explicit. |
 | [Package-level variables](package-level-counters.md), [`ModifyJSON`](modify-json-unread-values.md), [a `nest` in a browser](timer-of-a-failed-nest.md) | Each file shows that no exact rule exists. They give wrong results, so the README lists them too. |
 | The outages that have no fix, and former replica sets | Limits. Each row links to its argument. |
@@ -53,9 +53,8 @@ The same model compared the change a8ff148e of `spec/commit` with the code, by r
 | `HasOutlastedRetention` exempts `dead-shard`. | A record lasts 24 hours. | It exempts no other property, and is set only when a record that is still needed is dropped. |
 | A retained abort answers *aborted*. | Aborts now move to storage too. | A leader of 65449ab also reads a stored record's flag, so mixed versions give no false commit. |
 
-Nothing affects safety. Three gaps affect the release of locks:
+Nothing affects safety. Three gaps have affected the release of locks:
 
-- **A record is confirmed by any run's coordinator.** `confirmOutcome` does not compare runs, unlike the code for an open vote. If a client has sent an attempt twice, the second run's abort can end the first one's retention.
-  The locks then stay as in 65449ab, if the first coordinator is also slow and a shard dies. This is from reading, and has no test; the wide model is checked with one run only.
+- A record was confirmed by any run's coordinator. That is [fixed](second-run-ended-a-retention.md). The wide model is checked with one run only.
 - A leader of 65449ab retains no such record, so the fix is complete only after the upgrade.
 - `dead-shard` presumes a live coordinator, so no property shows the wide attempt's bug above.

@@ -62,7 +62,7 @@ func (d *decider) handleDecisionRequest(from uint32, decisionRequest *wire.Decis
 		lastIndex = d.log.findCallVote(id).lastIndex
 	case d.log.hasRecord(id):
 		if lastIndex = d.log.unchosenAborts.get(id); isConfirmation {
-			d.log.confirmOutcome(id)
+			d.log.confirmOutcome(id, decisionRequest.Run)
 		}
 	case id.Time <= d.log.garbageCollector.loggedLowWatermark:
 		lastIndex = d.log.garbageCollector.lowWatermarkIndex // logs nothing: the record may have been forgotten (S6)

@@ -27,6 +27,8 @@ type garbageCollector struct {
 	leader entryAppender
 	// unacknowledged has the outcomes that this shard must retain for their clients or, see vote.needsConfirmation, their coordinators.
 	unacknowledged attemptTable[bool]
+	// abortedRuns has the run of each abort that awaits a confirmation, because its record has none.
+	abortedRuns attemptTable[uint64]
 
 	loggedLowWatermark uint64        // at the end of the log
 	lowWatermarkIndex  uint64        // of the entry that set it
@@ -48,7 +50,11 @@ func newGarbageCollector(s *Shard, leader entryAppender) garbageCollector {
 // awaitAcknowledgement makes the record of id move to storage, unless acknowledge is called first.
 func (f *garbageCollector) awaitAcknowledgement(id wire.AttemptID) { f.unacknowledged.set(id, true) }
 
-func (f *garbageCollector) acknowledge(id wire.AttemptID) { f.unacknowledged.delete(id) }
+func (f *garbageCollector) acknowledge(id wire.AttemptID) {
+	if f.unacknowledged.delete(id); f.abortedRuns.Len() > 0 {
+		f.abortedRuns.delete(id)
+	}
+}
 
 // subtractTime returns the cluster time that lies duration before now, or 0.
 func subtractTime(now uint64, duration time.Duration) uint64 {

@@ -74,9 +74,14 @@ func (v *vote) needsConfirmation() bool {
 	return int(v.WideParticipantCount) > len(v.Participants) && !v.isConfirmed
 }
 
-// confirmOutcome follows a Decide from the coordinator of id, which has no open vote.
-func (vl *voteLog) confirmOutcome(id wire.AttemptID) {
-	if r, found := vl.records.Find(id); found && !r.IsRetaining {
+// confirmOutcome follows a Decide from the coordinator of one run of id, which has no open vote. The coordinator of another
+// run may still need the record.
+func (vl *voteLog) confirmOutcome(id wire.AttemptID, run uint64) {
+	r, found := vl.records.Find(id)
+	if !r.IsCommitted {
+		r.Run = vl.garbageCollector.abortedRuns.get(id)
+	}
+	if r.Run == run && found && !r.IsRetaining {
 		vl.garbageCollector.acknowledge(id)
 	}
 }
@@ -132,6 +137,9 @@ func (vl *voteLog) closeVote(v *vote) {
 	vl.removeVotedVersions(v)
 	if !v.isAcknowledged && !v.lockOwner.IsAborting && v.FindRetainingShard() == vl.number || v.needsConfirmation() {
 		vl.garbageCollector.awaitAcknowledgement(v.getAttemptID())
+	}
+	if v.needsConfirmation() && v.lockOwner.IsAborting {
+		vl.garbageCollector.abortedRuns.set(v.getAttemptID(), v.Run)
 	}
 	if !v.areLocksReleased {
 		vl.requests.releaseLockRequests(v.lockOwner)
