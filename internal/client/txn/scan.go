@@ -52,6 +52,9 @@ func (t *Tx) Scan(prefix string, options ScanOptions) ([]Object, error) {
 	first, end := max(prefix, options.After+"\x00"), keyspace.FindPrefixEnd(prefix)
 	start := first
 	if first < end {
+		if err := t.checkScanRight(first, end); err != nil { // before recordScan: a grant has pages for any caller
+			return nil, t.endRunOnError(err)
+		}
 		t.recordScan(&wire.ScanRequest{Shard: shard, Start: first, End: end, Limit: uint32(min(limit, keyspace.MaxKeysPerRead))})
 	}
 	for start < end && len(objects) < limit {
@@ -83,9 +86,6 @@ func (t *Tx) countDeletions(start, end string) (count int) {
 }
 
 func (t *Tx) callScan(request *wire.ScanRequest) (*wire.Response, error) {
-	if err := t.checkScanRight(request.Start, request.End); err != nil {
-		return nil, err
-	}
 	response, err := t.call(&wire.Request{Operation: &wire.Request_Scan{Scan: request}})
 	if err == nil && response.Range.GetEnd() <= request.Start {
 		return nil, errors.New("qgraph: the server answered a scan with an empty range")
