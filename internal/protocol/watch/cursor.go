@@ -38,6 +38,9 @@ func (h *Hub) openCursor(w *watcher, definition *wire.LiveQuery, plan *query.Pla
 	if failure != nil {
 		return failure
 	}
+	if q.failure != nil {
+		return h.selectFailure(w.client, q)
+	}
 	q.minCut = h.readClock() // which the request's client time has raised (H3)
 	w.cursor = &queryCursor{query: q, index: len(q.watchers), minCut: q.minCut, list: &memberList{}}
 	q.watchers = append(q.watchers, w)
@@ -64,7 +67,7 @@ func (h *Hub) serveCursor(w *watcher) (staysScheduled bool) {
 	if !w.isBlocked() {
 		q.advance(h)
 	}
-	failure, canSend := q.failure, func() bool { return !w.isBlocked() && !h.IsCongested(w.client) }
+	failure, canSend := h.selectFailure(w.client, q), func() bool { return !w.isBlocked() && !h.IsCongested(w.client) }
 	needsUpdate := func() bool { return q.result.revision > c.revision || !w.isConsistent }
 	if failure == nil && c.sending == nil && canSend() && q.result.cut >= c.minCut && needsUpdate() && !c.skipOutdatedResult(h) {
 		c.sending, c.sentCount = q.result.findUpdate(c.revision, c.list, q.definition.Counters), 0
@@ -108,16 +111,37 @@ func (c *queryCursor) skipOutdatedResult(h *Hub) bool {
 	return c.skippedCut == c.query.result.cut
 }
 
+// selectFailure returns nil unless q has failed. A shared query follows references without the rights of client, so its
+// failure may depend on forbidden objects. If it has selected one, the client gets the denial that any result would cause.
+func (h *Hub) selectFailure(client uint32, q *liveQuery) *wire.Failure {
+	if q.failure == nil {
+		return nil
+	}
+	for _, member := range q.members {
+		if denial := h.checkMemberRight(client, member.item.Key); denial != nil {
+			return denial
+		}
+	}
+	return q.failure
+}
+
 // checkRights names only the first forbidden member, which a readable object refers to.
 func (h *Hub) checkRights(client uint32, edit *wire.MemberEdit) *wire.Failure {
 	for _, run := range edit.GetRuns() {
 		for _, key := range run.AddedKeys {
-			if !h.CanRead(client, key) {
-				return wire.NewFailure(wire.Code_CODE_PERMISSION_DENIED, "the live query reaches %q, which the client may not read", key)
+			if denial := h.checkMemberRight(client, key); denial != nil {
+				return denial
 			}
 		}
 	}
 	return nil
+}
+
+func (h *Hub) checkMemberRight(client uint32, key string) *wire.Failure {
+	if h.CanRead(client, key) {
+		return nil
+	}
+	return wire.NewFailure(wire.Code_CODE_PERMISSION_DENIED, "the live query reaches %q, which the client may not read", key)
 }
 
 // continueUpdate sends the next frame of w's update.

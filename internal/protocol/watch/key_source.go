@@ -143,10 +143,14 @@ func (s *keySource) applyChange(c *change) {
 		return
 	}
 	item := c.getDetachedItem()
+	isHidden := q.filter != nil && q.filter.IsHidden(item)
+	if isHidden { // its size must not count towards the query's limits (A1)
+		item = &wire.Item{Key: s.target.text, Absent: true}
+	}
 	q.addCopyBytes(len(item.Content) - len(s.item.Content))
 	q.needsSelection = q.needsSelection || q.definition.Depth > 0 && !wire.HaveEqualRefs(item.Content, s.item.Content)
-	if q.filter != nil && q.filter.IsHidden(item) != s.isHidden {
-		s.isHidden, q.needsSelection = !s.isHidden, true
+	if isHidden != s.isHidden {
+		s.isHidden, q.needsSelection = isHidden, true
 	}
 	if s.item = item; c.Page != nil {
 		s.pageTime = c.LatestTime

@@ -102,7 +102,7 @@ type liveQuery struct {
 	result result
 }
 
-// openQuery returns the query with definition, whose range has plan. Its first advance starts it.
+// openQuery returns the query with definition, whose range has plan. Its first advance starts it. A shared one may have failed.
 func (h *Hub) openQuery(definition *wire.LiveQuery, plan *query.Plan, filter *MemberFilter) (*liveQuery, *wire.Failure) {
 	encoded := wire.Encode(definition)
 	name, rangeCount := queryName{definition: string(encoded)}, len(definition.Prefixes)
@@ -115,7 +115,7 @@ func (h *Hub) openQuery(definition *wire.LiveQuery, plan *query.Plan, filter *Me
 		return nil, wire.NewFailure(wire.Code_CODE_INVALID, "a watched range needs an index or a whole {tag}, and its keys share only the prefix %q", plan.KeyPrefix)
 	}
 	if q := h.queries.byName[name]; q != nil {
-		return q, q.failure
+		return q, nil
 	}
 	size := 3*len(encoded) + copyOverheadBytes*(1+rangeCount)
 	if h.queries.usedBytes+size > h.QueryBytes-h.QueryBytes/8 { // the rest is for the growth of the open queries
