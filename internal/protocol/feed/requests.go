@@ -201,17 +201,17 @@ func (t *consumerTable) putConsumer(request *wire.FeedRequest, reply replyFunc) 
 func (t versionedTable) insertConsumer(added *wire.Consumer, caller *wire.FeedCaller) *wire.Failure {
 	others := slices.DeleteFunc(slices.Clone(t.Consumers), func(c *wire.Consumer) bool { return c.Name == added.Name })
 	index, _ := searchConsumer(t.ConsumerTable, added.Name)
-	next, ownedCount := &wire.ConsumerTable{Consumers: slices.Insert(others, index, added)}, 0
+	next, owned := &wire.ConsumerTable{Consumers: slices.Insert(others, index, added)}, new(wire.ConsumerTable)
 	for _, c := range next.Consumers {
 		if c.Owner == added.Owner {
-			ownedCount++
+			owned.Consumers = append(owned.Consumers, c)
 		}
 	}
 	switch {
 	case len(next.Consumers) > wire.MaxConsumerCount || next.SizeVT() > maxTableBytes:
 		return wire.NewFailure(wire.Code_CODE_TOO_LARGE, "a cluster has at most %d consumers, of %d bytes together", wire.MaxConsumerCount, maxTableBytes)
-	case ownedCount > maxOwnedConsumerCount && !caller.GetIsAdmin():
-		return wire.NewFailure(wire.Code_CODE_TOO_LARGE, "a principal has at most %d consumers", maxOwnedConsumerCount)
+	case (len(owned.Consumers) > maxOwnedConsumerCount || owned.SizeVT() > maxOwnedBytes) && !caller.GetIsAdmin():
+		return wire.NewFailure(wire.Code_CODE_TOO_LARGE, "a principal has at most %d consumers, of %d bytes together", maxOwnedConsumerCount, maxOwnedBytes)
 	}
 	t.Consumers = next.Consumers
 	return nil

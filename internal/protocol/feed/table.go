@@ -17,9 +17,13 @@ const (
 	saveInterval      = 10 * time.Second
 	loadRetryInterval = time.Second
 
-	maxTableBytes         = 256 << 10
-	maxOwnedConsumerCount = wire.MaxConsumerCount / 4 // by a principal that is no administrator
-	maxQueuedEditCount    = 4096
+	// maxTableBytes leaves room below keyspace.MaxObjectBytes for the deleted names, and for the fields that later edits add.
+	maxTableBytes = 896 << 10
+	// These limit the consumers of a principal that is no administrator.
+	maxOwnedConsumerCount = wire.MaxConsumerCount / 4
+	maxOwnedBytes         = 256 << 10
+
+	maxQueuedEditCount = 4096
 )
 
 var notTableLeader = &wire.Failure{Code: wire.Code_CODE_NOT_LEADER, Message: "the server does not lead the consumers' shard"}
