@@ -28,14 +28,16 @@ func TestReadReturnsOnlyReferentsThatWereAskedForAndMayBeRead(t *testing.T) {
 	reader, err := session.Connect(newStepContext(t), session.Config{Addresses: addresses, TLS: c.clientTLS, Token: token})
 	requireNoError(t, err)
 	defer reader.Close()
-	read := &wire.ReadRequest{Keys: []string{"public/{d}/truck"}, ReferentLabels: []string{"load"}}
-	response, err := reader.CallRaw(newStepContext(t), &wire.Request{Operation: &wire.Request_Read{Read: read}})
-	requireNoError(t, err)
-	var keys []string
-	for _, item := range response.Referents {
-		keys = append(keys, item.Key)
-	}
-	if expected := []string{"public/{d}/coils"}; !slices.Equal(keys, expected) {
-		t.Errorf("the referents are %q, expected %q; failure: %v", keys, expected, response.Failure)
+	for positions, expected := range map[uint32][]string{0b101: {"public/{d}/coils"}, 0b111: nil} { // position 1 is forbidden
+		read := &wire.ReadRequest{Keys: []string{"public/{d}/truck"}, ReferentLabels: []string{"load"}, ReferentPositions: []uint32{positions}}
+		response, err := reader.CallRaw(newStepContext(t), &wire.Request{Operation: &wire.Request_Read{Read: read}})
+		requireNoError(t, err)
+		var keys []string
+		for _, item := range response.Referents {
+			keys = append(keys, item.Key)
+		}
+		if !slices.Equal(keys, expected) || response.Failure != nil {
+			t.Errorf("the referents at the positions %b are %q, expected %q; failure: %v", positions, keys, expected, response.Failure)
+		}
 	}
 }

@@ -167,7 +167,7 @@ func (ct *callTable) finishCall(c *call, response *wire.ShardResponse) {
 		group.takePage(response)
 	case failure == nil:
 		group.takeItems(c, response)
-		merged.Referents = group.appendItems(merged.Referents, group.session.selectReferents(response))
+		merged.Referents = group.appendItems(merged.Referents, group.session.selectReferents(c.request.Read, response))
 		merged.Range, merged.Truncated = response.Range, response.Truncated
 		c.measuredBytes = response.MeasuredBytes
 		if group.subscribes {
@@ -231,7 +231,7 @@ func (g *callGroup) takeItems(c *call, response *wire.ShardResponse) {
 // selectTraversed takes the items of a leader that has followed references from keys without knowing the client's rights.
 // If it has passed a forbidden object, only those of keys remain, because a subscription would reveal its referents (A1).
 func (s *session) selectTraversed(items []*wire.Item, keys []string) []*wire.Item {
-	readable := s.selectReadable(items)
+	readable := slices.DeleteFunc(items, func(item *wire.Item) bool { return s.canRead != nil && !s.canRead(item.Key) })
 	if len(readable) == len(items) {
 		return readable
 	}
@@ -242,40 +242,22 @@ func (s *session) selectTraversed(items []*wire.Item, keys []string) []*wire.Ite
 	})
 }
 
-// selectReadable removes the items that the session's client may not read.
-func (s *session) selectReadable(items []*wire.Item) []*wire.Item {
-	return slices.DeleteFunc(items, func(item *wire.Item) bool { return s.canRead != nil && !s.canRead(item.Key) })
-}
-
-// selectReferents returns the referents of response that the session's client may read, except those that only
-// a forbidden object refers to, because they would reveal its references.
-func (s *session) selectReferents(response *wire.ShardResponse) []*wire.Item {
-	referents := s.selectReadable(response.Referents)
-	if len(referents) == len(response.Referents) {
-		return referents
+// selectReferents returns the referents of the response to read, or none if a selected reference leads to a key that the session's
+// client may not read. The leader's limits have then counted that object, so the others would reveal its size and its references (A1).
+func (s *session) selectReferents(read *wire.ReadRequest, response *wire.ShardResponse) []*wire.Item {
+	if s.canRead == nil || len(response.Referents) == 0 {
+		return response.Referents
 	}
-	isReached := make(map[string]bool, len(referents))
-	for _, item := range referents {
-		isReached[item.Key] = false
-	}
-	markReferents := func(item *wire.Item) {
-		for _, key := range wire.AllRefs(item.Content) {
-			if _, isReferent := isReached[key]; isReferent {
-				isReached[key] = true
+	for _, items := range [...][]*wire.Item{response.Items, response.Referents} {
+		for _, item := range items {
+			for key := range read.AllSelectedRefs(item.Content) {
+				if !s.canRead(key) {
+					return nil
+				}
 			}
 		}
 	}
-	for _, item := range response.Items {
-		markReferents(item)
-	}
-	reached := referents[:0]
-	for _, item := range referents { // in breadth-first order
-		if isReached[item.Key] {
-			markReferents(item)
-			reached = append(reached, item)
-		}
-	}
-	return reached
+	return response.Referents
 }
 
 func (g *callGroup) appendItems(merged, items []*wire.Item) []*wire.Item {

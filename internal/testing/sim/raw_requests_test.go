@@ -39,24 +39,32 @@ func (s *simulation) mustCommit(t *testing.T, function func(*txn.Tx) error) {
 	s.runFor(time.Second)
 }
 
-func TestReferentsDoNotRevealTheReferencesOfAForbiddenObject(t *testing.T) {
+func TestReferentsDoNotDependOnAForbiddenObject(t *testing.T) {
 	t.Parallel()
 	s := startSmallCluster(t, 1)
 	refer := func(key string) txn.Ref { return txn.Ref{Label: "x", Key: key} }
 	s.mustCommit(t, func(tx *txn.Tx) error {
 		return errors.Join(
-			tx.Put("a/{t}/root", nil, refer("b/{t}/forbidden"), refer("a/{t}/child")),
-			tx.Put("b/{t}/forbidden", nil, refer("a/{t}/hidden")), tx.Put("a/{t}/hidden", nil),
-			tx.Put("a/{t}/child", nil, refer("a/{t}/grandchild")), tx.Put("a/{t}/grandchild", nil))
+			tx.Put("a/{t}/root", nil, refer("b/{t}/forbidden"), refer("a/{t}/child")), tx.Put("a/{t}/parent", nil, refer("a/{t}/root")),
+			tx.Put("a/{t}/child", nil, refer("a/{t}/grandchild")), tx.Put("a/{t}/grandchild", nil), tx.Put("a/{t}/hidden", nil))
 	})
-	read := &wire.ReadRequest{Keys: []string{"a/{t}/root"}, ReferentLabels: []string{"x"}}
-	response := s.exchangeRequest(t, s.connectRestrictedClient(), &wire.Request{Operation: &wire.Request_Read{Read: read}})
-	var keys []string
-	for _, item := range response.Referents {
-		keys = append(keys, item.Key)
-	}
-	if expected := []string{"a/{t}/child", "a/{t}/grandchild"}; !slices.Equal(keys, expected) {
-		t.Errorf("the referents are %q, expected %q", keys, expected)
+	c := s.connectRestrictedClient()
+	for index, change := range []func(*txn.Tx) error{
+		func(tx *txn.Tx) error { return tx.Delete("b/{t}/forbidden") },
+		func(tx *txn.Tx) error { return tx.Put("b/{t}/forbidden", nil, refer("a/{t}/hidden")) },
+		func(tx *txn.Tx) error { return tx.Put("b/{t}/forbidden", make([]byte, 512<<10)) },
+	} {
+		s.mustCommit(t, change)
+		for key, expected := range map[string][]string{"a/{t}/parent": nil, "a/{t}/root": nil, "a/{t}/child": {"a/{t}/grandchild"}} {
+			read := &wire.ReadRequest{Keys: []string{key}, ReferentLabels: []string{"x"}}
+			var keys []string
+			for _, item := range s.exchangeRequest(t, c, &wire.Request{Operation: &wire.Request_Read{Read: read}}).Referents {
+				keys = append(keys, item.Key)
+			}
+			if !slices.Equal(keys, expected) {
+				t.Errorf("after change %d, the referents of %s are %q, expected %q", index, key, keys, expected)
+			}
+		}
 	}
 }
 
