@@ -67,6 +67,14 @@ type ObjectError struct {
 func (e *ObjectError) Error() string { return e.cause.Error() }
 func (e *ObjectError) Unwrap() error { return e.cause }
 
+// unreachableError is an ErrUnavailable with the replicas that its server could not reach. A call's client may reach them.
+type unreachableError struct {
+	error
+	replicas []*wire.Endpoint
+}
+
+func (e *unreachableError) Unwrap() error { return e.error }
+
 var errorsByCode = map[wire.Code]error{
 	wire.Code_CODE_BOUND:             ErrBound,
 	wire.Code_CODE_UNIQUE_VIOLATION:  ErrUniqueViolation,
@@ -97,6 +105,9 @@ func ConvertFailure(failure *wire.Failure) error {
 		err := fmt.Errorf("%w: %s", sentinel, failure.Message)
 		if failure.Key != "" {
 			return &ObjectError{Key: strings.Clone(failure.Key), cause: err}
+		}
+		if len(failure.UnreachableReplicas) > 0 {
+			return &unreachableError{err, failure.CloneVT().UnreachableReplicas}
 		}
 		return err
 	}

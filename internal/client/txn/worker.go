@@ -120,6 +120,9 @@ func ConvertError(err error) *wire.Failure {
 			if refusal, found := errors.AsType[*ObjectError](err); found {
 				failure.Key, err = refusal.Key, refusal // the text of a wrapper may describe other objects
 			}
+			if unreachable, found := errors.AsType[*unreachableError](err); found && code == wire.Code_CODE_UNAVAILABLE {
+				failure.UnreachableReplicas = unreachable.replicas
+			}
 			failure.Message = strings.ToValidUTF8(strings.TrimPrefix(err.Error(), sentinel.Error()+": "), "\uFFFD")
 			return failure
 		}

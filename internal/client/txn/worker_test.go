@@ -87,3 +87,13 @@ func TestConvertErrorKeepsTheCodeOfEachFailure(t *testing.T) {
 		}
 	}
 }
+
+// The client of a call needs the replicas for a detour. Only the call's server has a total outage, so that flag is dropped.
+func TestConvertErrorKeepsTheUnreachableReplicas(t *testing.T) {
+	failure := wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "text")
+	failure.UnreachableReplicas, failure.IsTotalOutage = []*wire.Endpoint{{Address: "a:7400", HttpAddress: "a:7401"}}, true
+	converted := ConvertError(fmt.Errorf("read: %w", ConvertFailure(failure)))
+	if replicas := converted.GetUnreachableReplicas(); len(replicas) != 1 || replicas[0].Address != "a:7400" || replicas[0].HttpAddress != "a:7401" || converted.IsTotalOutage {
+		t.Errorf("got %v, expected the replica a and no total outage", converted)
+	}
+}
