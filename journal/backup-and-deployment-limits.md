@@ -9,7 +9,7 @@ every program from starting. The cluster must be told at `init` that it awaits a
 is not silent: the restore refuses a cluster with objects, and names one.
 `TestClientOfALostClusterDoesNotWriteToAnUnrestoredOne` is expected to fail.
 
-**A continuous backup checks only the names of its files of changes.** So it misses a damaged one, which `restore --check` finds. `TestWriterReportsADamagedFileOfChanges` is expected to fail.
+**A continuous backup checked only the names of its files of changes.** It now [reads the unencrypted ones back](damaged-file-of-changes.md).
 It also missed the loss of one that has only a time marker, which leaves no gap. It now remembers each such file that it has written or listed, in memory, and stores a lost one again
 (`TestWriterReportsALostFileWithOnlyATimeMarker`). Nothing shows such a loss while no backup runs.
 

@@ -28,6 +28,8 @@ const (
 )
 
 var (
+	errDamagedChanges = errors.New("the file is damaged")
+
 	getEncoder = sync.OnceValues(func() (*zstd.Encoder, error) {
 		return zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<20))
 	})
@@ -72,8 +74,8 @@ func (a *Archive) readChanges(ctx context.Context, f file) ([]*wire.FeedTransact
 			err = errors.New("it does not end at the cursor in its name")
 		}
 		if err != nil {
-			return fmt.Errorf("the file is damaged: %w; --as-of %s selects the last state before it; if you delete it, "+
-				"the continuous backup copies its changes again, or takes a full backup if the cluster has dropped them", err, f.after)
+			return fmt.Errorf("%w: %w; --as-of %s selects the last state before it; if you delete it, "+
+				"the continuous backup copies its changes again, or takes a full backup if the cluster has dropped them", errDamagedChanges, err, f.after)
 		}
 		return nil
 	})

@@ -12,11 +12,13 @@ type coverage struct {
 	skippedThrough string
 	// missingThrough ends the last lost files after lastFull that are not repaired.
 	missingThrough string
+	// damagedThrough ends the last damaged file whose changes have expired.
+	damagedThrough string
 }
 
 // canRestore reports whether the archive has a full backup with no gap after it. Until then, its changes restore nothing.
 func (c coverage) canRestore() bool {
-	return c.lastFull != "" && c.lastFull >= max(c.skippedThrough, c.missingThrough)
+	return c.lastFull != "" && c.lastFull >= max(c.skippedThrough, c.missingThrough, c.damagedThrough)
 }
 
 type sharedCoverage struct {

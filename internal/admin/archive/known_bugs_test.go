@@ -7,7 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"filippo.io/age"
+
 	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
@@ -30,7 +31,7 @@ func TestKilledWriterAtAnotherLocationLeavesNoConsumer(t *testing.T) {
 // checkArchive runs the periodic checks of w once, and returns the number of their reports.
 func checkArchive(t *testing.T, w *Writer) (reportCount int) {
 	w.Report = func(string) { reportCount++ }
-	for _, check := range []func(context.Context) (int, error){w.checkLatestState, w.checkEarlierStates} {
+	for _, check := range []func(context.Context) (int, error){w.checkLatestState, w.checkEarlierStates, w.scrubChanges} {
 		_, err := check(t.Context())
 		requireNoError(t, err)
 	}
@@ -47,18 +48,17 @@ func findLastChangeFile(t *testing.T, w *Writer) file {
 	}
 }
 
-func TestWriterReportsADamagedFileOfChanges(t *testing.T) {
-	w := newDirectoryWriter(t)
+// TestWriterReplacesADamagedFileOfChanges is the control.
+func TestWriterReportsADamagedEncryptedFileOfChanges(t *testing.T) {
+	identity, err := age.GenerateX25519Identity()
+	requireNoError(t, err)
+	a := openArchive(t, t.TempDir())
+	a.Recipients = []age.Recipient{identity.Recipient()}
+	w := startWriter(t, startSmallCluster(t), a)
 	writeFullBackup(t, w)
 	archiveNewCommit(t, w)
 	last := findLastChangeFile(t, w)
-	readLast := func() error {
-		return w.Archive.visitChanges(t.Context(), []file{last}, func([]*wire.FeedTransaction) error { return nil })
-	}
-	requireNoError(t, readLast())
-	if flipBit(t, filepath.Join(w.Archive.Store.GetLocation(), last.getName())); readLast() == nil {
-		t.Fatalf("%s is readable with a flipped bit", last.getName())
-	}
+	damageChangeFile(t, &Archive{Store: a.Store, Identities: []age.Identity{identity}}, last)
 	var violation error
 	if checkArchive(t, w) == 0 {
 		violation = fmt.Errorf("no check has reported the damage of %s", last.getName())

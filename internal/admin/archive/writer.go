@@ -31,7 +31,7 @@ const (
 
 // Writer keeps an archive up to date. It is a client of the cluster, so an archive that is slow or unreachable delays
 // nothing else. Its tasks follow the feed (tail.go), write full backups (full.go), delete expired files (retention.go),
-// replace lost ones (repair.go), and publish its position (consumer.go).
+// replace lost ones (repair.go) and damaged ones (scrub.go), and publish its position (consumer.go).
 type Writer struct {
 	Archive *Archive
 	// Session needs the admin right.
@@ -50,6 +50,7 @@ type Writer struct {
 	clusterID    uint64
 	consumerFile file
 	coverage     sharedCoverage
+	scrub        scrubState
 	// lostGapStarts has the gap.after of each gap that has been reported, and cannot be repaired.
 	lostGapStarts sync.Map
 	// markerFiles has, by formatMarker, each file with only a time marker that has been written or listed.
@@ -77,6 +78,7 @@ func (w *Writer) Run(ctx context.Context) error {
 	var tasks, publisher sync.WaitGroup
 	tasks.Go(func() { lastFull = w.writeFullBackups(ctx, lastFull) })
 	tasks.Go(func() { w.repeatCheck(ctx, w.checkEarlierStates) })
+	tasks.Go(func() { w.repeatCheck(ctx, w.scrubChanges) })
 	tasks.Go(func() {
 		w.repeatCheck(ctx, w.checkLatestState)
 		_, _ = w.checkLatestState(stopCtx) // after a failure, the coverage has the result of the previous check
