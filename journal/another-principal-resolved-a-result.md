@@ -12,6 +12,9 @@
 
 Another principal with the text can still abort an undecided call. That reveals nothing, and the caller learns the true outcome. The text cannot be guessed, and a call's ID is not in the change feed.
 
+That abort is no bug. The manual promises that `Resolve` returns the outcome on any client, and an undecided attempt has none until it is aborted. The manual of 65449ab also says that a client with the text can abort it.
+The test below has that case: the call has no effect, and its caller's `Resolve` says so.
+
 **Cost.** With TLS, a SHA-256 of the name per call, and 8 bytes per stored result, from cluster version 4 on. A recovery job that resolves the calls of other credentials needs the admin right.
 
 **Test.** `TestOnlyItsCallerAndAnAdministratorResolveTheResultOfACall`.

@@ -8,3 +8,13 @@
 - **Tests.** `completion.test.ts`, and `test_check_of_a_result_calls_no_method_of_a_subclass`.
 
 **A fault of this fix,** found by a model-run test: the promises of zone.js have their tag in a getter, so they passed the check, and an update committed without their writes. The check now [looks for a `then` method](bluebird-promise-passed-the-result-check.md), and `completion.test.ts` has that case.
+
+## A promise behind a getter (open)
+
+An update that returns `{ get write() { return promise; } }` commits without that promise's later writes, which then throw `transaction_done`.
+
+**The attempt** called each own getter, and ignored its exception. That can find the promise, but it has two regressions. A correct result with a lazy getter, which starts a promise only when it is read, was refused, and its work had begun.
+A getter that returns a new object with the same getter was called a million times, until the experiment stopped it. The test that no getter runs failed too. It was undone.
+
+**No exact rule exists.** Only running a getter shows its value, and then a promise that was already pending looks like one that the getter has just started. Node.js could track each promise that the function creates,
+but a pending one may be unrelated to the transaction, such as a log's upload. `known_bugs.test.ts` has the expected failure.

@@ -181,6 +181,11 @@ func testChangeRights(t *testing.T, c *securedCluster, admin *qgraph.Client) {
 	requireNoError(t, admin.Update(ctx, func(tx *qgraph.Tx) error { return errors.Join(tx.Put("public/1", nil), tx.Put("secret/1", nil)) }))
 	putObject(t, admin, "secret/2", "")
 	expectSameText(t, formatChanges(readAllChanges(t, reader, qgraph.ChangesOptions{After: cursor})), "root: public/1=[]\n")
+	annotatedCursor := getLatestCursor(t, reader)
+	for _, key := range []string{"public/2", "secret/3"} { // an annotation cannot replace the principal, and needs a readable key
+		requireNoError(t, admin.Update(ctx, func(tx *qgraph.Tx) error { return errors.Join(tx.Put(key, nil), tx.Put("secret/4", nil)) }, qgraph.WithAnnotation(" as ann")))
+	}
+	expectSameText(t, formatChanges(readAllChanges(t, reader, qgraph.ChangesOptions{After: annotatedCursor})), "root as ann: public/2=[]\n")
 	_, err := reader.ReadChanges(ctx, qgraph.ChangesOptions{After: cursor, Prefixes: []string{"public"}})
 	expectErrorIs(t, err, qgraph.ErrPermissionDenied)
 	_, err = c.connectAs(t, "monitor", auth.Rights{Monitor: true}).ReadChanges(ctx, qgraph.ChangesOptions{After: cursor})

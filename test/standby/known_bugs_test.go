@@ -73,3 +73,22 @@ func TestVersionOfAnUnwrittenObjectDoesNotFallAfterASwitchBack(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, violation)
 }
+
+// A drill's own load balancer is the control. It sends the same requests as one that lists the copy by mistake.
+func TestLoadBalancerOfTheSourceSendsNoWriteToACopy(t *testing.T) {
+	north := startPrimary(t)
+	north.expectSuccess("put", "tally", "{}")
+	restored := north.startCopy()
+	drillBalancer := newHTTPCommitter([]string{restored.GetURL(0)})
+	waitUntil(t, func() error { return drillBalancer.commitEntry(newStepContext(t), "drill") })
+	sourceBalancer := newHTTPCommitter([]string{north.GetURL(0), restored.GetURL(0)})
+	var violation error
+	for _, key := range []string{"first-entry", "second-entry"} {
+		requireNoError(t, sourceBalancer.commitEntry(newStepContext(t), key))
+		if _, err := north.runCommand("get", key); err != nil {
+			restored.expectSuccess("get", key)
+			violation = fmt.Errorf("only the copy has the acknowledged write of %s", key)
+		}
+	}
+	knownbug.ExpectFailure(t, violation)
+}

@@ -1,7 +1,9 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { after, before, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { promisify } from "node:util";
+import { Client } from "@dalmoor-freight/qgraph";
 import { TestCluster } from "./cluster.js";
 
 const browserFlags = ["--conditions=browser", "--experimental-websocket"];
@@ -44,3 +46,21 @@ expectFailure("in a browser, a call waits for a socket that is delayed by 5 s af
   delayMs = 5000;
   for (const socket of sockets.slice(16)) socket.close();
   const update = client.update((tx) => tx.getMany(["delayed"]).then(() => tx.put("delayed", "")));`);
+
+// With a data property in place of the getter, the update throws "invalid".
+test("expected to fail: an update does not commit without the writes of a promise behind a getter", async () => {
+  const client = await Client.connect({ urls: cluster.listUrls() });
+  const runUpdate = (wrap: (write: Promise<void>) => object) =>
+    client.update(async (tx) => {
+      tx.put("getter/first", "");
+      return wrap(setTimeout(10).then(() => tx.put("getter/second", "")).catch(() => {}));
+    });
+  try {
+    await assert.rejects(runUpdate((write) => ({ write })), { code: "invalid" });
+    await assert.doesNotReject(runUpdate((write) => ({ get write() { return write; } })), "the bug is fixed; make this an ordinary test");
+    const objects = await client.view((tx) => tx.getMany(["getter/first", "getter/second"]));
+    assert.deepEqual(objects.map((object) => object.exists), [true, false]);
+  } finally {
+    client.close();
+  }
+});

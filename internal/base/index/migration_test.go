@@ -1,11 +1,13 @@
 package index
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 func (r Registry) listReadableIDs() (ids []uint64) {
@@ -101,6 +103,35 @@ func TestNocaseIndexOfVersion3RefusesOnlyCherokeeUntilItIsReplaced(t *testing.T)
 	upper, _ := rebuilt.EncodeValues(`"Ꭰ"`)
 	if lower, err := rebuilt.EncodeValues(`"\uab70"`); err != nil || lower != upper || !old.IsRebuiltAs(rebuilt) || registry.LastId != 3 {
 		t.Errorf("the cases are encoded as %q and %q with the error %v, in the registry %v", upper, lower, err, registry)
+	}
+}
+
+// Upper-case Cherokee folds to itself, and so precedes Chinese. An index of version 4 is the control.
+func TestNocaseIndexOfVersion3OrdersCherokeeOrRefuses(t *testing.T) {
+	checkOrder := func(clusterVersion uint32, query *wire.Query) error {
+		registry := newRegistry()
+		registry.CreateIndex(&wire.IndexDefinition{Name: "name", Fields: []string{"name:nocase"}}, clusterVersion)
+		registry.finishWork(func() {})
+		x := compileRecord(registry.Records[0])
+		start, end, err := x.EncodeRange(nil, query)
+		if err != nil || len(registry.listReadableIDs()) == 0 {
+			return nil
+		}
+		cherokee, cherokeeErr := x.fields[0].encodeLiteral(`"Ꭰ"`)
+		chinese, chineseErr := x.fields[0].encodeLiteral(`"中"`)
+		if err := errors.Join(cherokeeErr, chineseErr); err != nil {
+			t.Fatal(err)
+		}
+		if start <= cherokee && cherokee < end && chinese < cherokee {
+			return fmt.Errorf("the query {%v} returns Ꭰ after 中", query)
+		}
+		return nil
+	}
+	for _, query := range []*wire.Query{{Start: `"中"`}, {}} {
+		if err := checkOrder(wire.Version4, query); err != nil {
+			t.Fatal(err)
+		}
+		knownbug.ExpectFailure(t, checkOrder(wire.Version3, query))
 	}
 }
 
