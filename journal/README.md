@@ -41,6 +41,8 @@ Each file records one decision or one bug: the problem, the options with their n
 - [The peak when a tenth of the machines are slow](peak-with-slow-machines.md)
 - [Independent tests of the speed changes](independent-tests-of-the-speed-changes.md)
 - [One probe stalled for 11.7 s on 120 machines (open)](unexplained-stall.md)
+- [Every bug since 65449ab](bugs-since-65449ab.md)
+- [Promises that became weaker after 65449ab](weakened-promises.md)
 
 ## Commit path
 
@@ -80,6 +82,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [Where a commit spends its time on five servers](where-a-commit-spends-its-time.md)
 - [Connections between servers](transport.md)
 - [Reference edits after a put were quadratic](edits-after-a-put-were-quadratic.md)
+- [A second run ended the retention of a wide attempt's record](second-run-ended-a-retention.md)
 
 ## Reads, views and caches
 
@@ -197,7 +200,8 @@ Each file records one decision or one bug: the problem, the options with their n
 - [An overload of a slow function was never refused](slow-function-is-never-refused.md)
 - [Calls are admitted by their own effect on the server](call-admission.md)
 - [The sequencer kept borrowed keys, and a batch could be 15 times its limit](call-batches-kept-too-much.md)
-- [A call on a paused server can fail as too large (open)](paused-call-is-too-large.md)
+- [A call on a paused server could fail as too large](paused-call-is-too-large.md)
+- [A call failed at the start of a split](call-failed-at-the-start-of-a-split.md)
 
 ## Watches and live queries
 
@@ -265,7 +269,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [`Wait` slept for a minute after its index was replaced](wait-missed-a-replaced-index.md)
 - [A write of very many index entries may never commit (partly open)](write-of-many-entries-never-commits.md)
 - [A condition without a Cherokee letter could depend on its case](condition-that-orders-cherokee.md)
-- [The list shows a suspension before shards enforce it (open)](suspension-is-listed-early.md)
+- [The list showed a suspension before shards enforced it](suspension-is-listed-early.md)
 
 ## Change feed
 
@@ -353,7 +357,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [A restore to a time selects by markers in the feed](time-markers.md)
 - [A restore to a time that the backup's clock had skipped lacked commits](time-that-the-backup-clock-skipped.md)
 - [A released `backup` had half transactions during the upgrade](torn-backup-during-upgrade.md)
-- [Limits of backups and Kubernetes that need a new feature](backup-and-deployment-limits.md)
+- [Limits of backups that need a new feature](backup-and-deployment-limits.md)
 - [A continuous backup kept the former certificate authority](backup-kept-the-former-authority.md)
 - [A continuous backup retried for ever on another cluster](backup-retried-on-another-cluster.md)
 - [A copy of an archive shared its consumer](copied-archive-shared-its-consumer.md)
@@ -441,6 +445,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [A server that could not send reported its isolation late](late-report-of-isolation.md)
 - [Servers whose hosts take half of their CPU](starvation-by-the-host.md)
 - [A starved server kept its sessions while all others were on probation](starved-server-kept-its-sessions.md)
+- [A commit of 15 MiB causes elections on slow processors (open)](large-commit-causes-elections.md)
 
 ## Damage and lost servers
 
@@ -565,6 +570,8 @@ Each file records one decision or one bug: the problem, the options with their n
 - [An HTTP traversal was denied for a key beyond its limit](traversal-denied-beyond-its-limit.md)
 - [A traversal was denied for a key that it did not reach](traversal-denied-for-an-unreached-key.md)
 - [A certificate in a pipe was read twice](certificate-in-a-pipe-was-read-twice.md)
+- [Each Kubernetes node got every server's private key](kubernetes-keys.md)
+- [A restarted server called an unrevoked name revoked](missed-unrevoke.md)
 
 ## JSON values
 
@@ -581,7 +588,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [ModifyJSON ignored an assignment, and copied a part of a value](modify-json-unread-values.md)
 - [The rename recipe ignored indexes and range rights](rename-recipe-ignored-indexes.md)
 - [JSON Patch misread strings with U+FFFD and an escape](replacement-character-in-json-patch.md)
-- [Schemas misjudged values in four ways](schemas-misjudged-values.md)
+- [Schemas misjudged values in five ways](schemas-misjudged-values.md)
 
 ## TypeScript client
 
@@ -661,6 +668,9 @@ Each file records one decision or one bug: the problem, the options with their n
 - [`status` misjudged splits, lost disks and recoveries](status-misjudged-outages.md)
 - [Python called a resolved outcome unknown](python-called-a-resolved-outcome-unknown.md)
 - [Python repeated a request of over 32 MiB](python-repeated-an-oversized-request.md)
+- [A gRPC client with its default limit cannot read a large result (open)](grpc-default-message-limit.md)
+- [An interrupted demo waited minutes for its dead servers](interrupted-demo-waited-for-dead-servers.md)
+- [A Python view of several busy queries starves (open)](python-view-starves.md)
 
 ## Tests and CI
 

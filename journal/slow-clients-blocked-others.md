@@ -21,11 +21,11 @@ A caller for which the server has waited 1 s moves its bytes to a separate limit
 
 Two alternating runs of concurrent scans finished 253 and 261 with peaks of 233 and 226 MiB, against 270 and 276 with 228 and 240. Tests: `TestSlowReadersDoNotDelaySmallerReads`, `TestStalledUploadsDoNotDelaySmallerRequests`, `TestSlowCallersDoNotBlockLargeCalls` and `TestConcurrentLoadsWaitForTheirMemory`.
 
-### Many slow readers
+### Many slow readers: tried, and undone
 
 A model-run test found that the queues let about 20 slow HTTP or gRPC readers delay healthy reads of several MB, which took 0.1 s at 68fca399. Each held its reservation for 1 s before it counted as slow,
-about two fit at once, and a class's queue is FIFO, so each added 0.5 s. A response is now written in chunks of 1 MiB, and its caller is slow as soon as one takes more than its part of that second, and 100 ms.
-So the same callers count as slow, but up to ten times sooner.
+about two fit at once, and a class's queue is FIFO, so each added 0.5 s. ddc1094c wrote a response in chunks of 1 MiB, and took its caller for slow as soon as one took more than its part of that second, and 100 ms.
+So the same callers counted as slow, but up to ten times sooner.
 
 | readers of 10 MB | a scan of 3 MB, before | after, median and longest | peak MiB, before and after |
 |---|---|---|---|
@@ -34,10 +34,10 @@ So the same callers count as slow, but up to ten times sooner.
 | 24 with JSON, at 16 Mbit/s, three alternating runs | 8.6 to 9.1 s, or refused | 1.4 to 3.4 s, and 4.7 s | 235 to 250, and 286 to 321 |
 | 20 with JSON, at full speed | 2.3 s | 2.0 and 2.3 s | 227 and 236 |
 
-**Cost.** The slow readers now all hold their responses, so the server exceeds a `--memory` of 256 MiB by up to 37%. Their limit is unchanged, and 68fca399 reached 524 to 597 MiB.
-No read was refused, but on four busy cores the first ones still wait for seconds. A watch's slow reader is still recognized only after 1 s.
+The slow readers then all held their responses, so the server exceeded a `--memory` of 256 MiB by up to 37%; 68fca399 reached 524 to 597 MiB. A container would kill that server, which is worse than a delayed read, so the change is undone.
+Both can hold only if a slow reader's response is not kept in memory, which needs a streamed or spilled encoding. Slow watchers have the same effect.
 Not built: smallest first, because a scan's size is unknown while it waits; and newest first, which would starve the slow readers.
-Tests: `TestManySlowReadersDoNotDelayALargeRead` and `TestOnlyAResponseThatWouldExceedSlowTransferTimeIsSlow`.
+`TestManySlowReadersDoNotDelayALargeRead` is expected to fail.
 
 ### Long uploads
 
@@ -70,6 +70,7 @@ A full output budget deferred every result of over 16 KiB. That is undone for a 
 
 ## Still open
 
+- About 20 slow readers [delay other large reads](#many-slow-readers-tried-and-undone) at 256 MiB.
 - Each slow client can hold one result, whatever their number: `TestFirstResultsOfSlowReadersStayWithinTheOutputBudget`.
 - Slow HTTP callers can exceed a small `--memory`: `TestSlowCallersStayWithinTheirShareOfMemory`. Beyond their 256 MiB, they block calls of their size class.
 - The shares add up. Large HTTP scans, watches, views and commits together reached 327 to 409 MiB, before these changes.

@@ -160,7 +160,7 @@ func newChargedBody(request *http.Request, share *charge) chargedBody {
 }
 
 func (b chargedBody) Read(buffer []byte) (byteCount int, err error) {
-	b.charge.request.runTransfer(slowTransferTime, func() { byteCount, err = b.ReadCloser.Read(buffer) })
+	b.charge.request.runTransfer(func() { byteCount, err = b.ReadCloser.Read(buffer) })
 	if overload := b.charge.waitForRequestBytes(b.ctx, b.maxWaitTime, byteCount); overload != nil {
 		return byteCount, convertError(overload)
 	}

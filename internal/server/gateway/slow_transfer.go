@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"net/http"
-	"slices"
 	"time"
 )
 
@@ -11,19 +10,16 @@ import (
 const (
 	slowTransferTime = time.Second
 	maxSlowBytes     = 256 << 20
-	// minSlowChunkTime keeps a short stall of a very large response from counting as a slow link.
-	minSlowChunkTime = slowTransferTime / 10
 )
 
-// runTransfer calls transfer, which waits for the caller and must not use r. The caller is also slow once this
-// transfer alone has taken slowTime.
-func (r *reservation) runTransfer(slowTime time.Duration, transfer func()) {
+// runTransfer calls transfer, which waits for the caller and must not use r.
+func (r *reservation) runTransfer(transfer func()) {
 	if r.classIndex == 0 {
 		transfer()
 		return
 	}
 	startTime, moved := time.Now(), make(chan struct{})
-	timer := time.AfterFunc(min(slowTime, slowTransferTime-r.transferTime), func() {
+	timer := time.AfterFunc(slowTransferTime-r.transferTime, func() {
 		defer close(moved)
 		r.moveToSlowBytes()
 	})
@@ -54,20 +50,11 @@ type chargedWriter struct {
 	reads *reservation
 }
 
-// Write takes a caller for slow as soon as one chunk exceeds its part of slowTransferTime. Otherwise each slow caller would
-// delay the queue of its class by all of that time.
 func (w chargedWriter) Write(data []byte) (byteCount int, err error) {
 	if len(data) <= unchargedMessageBytes { // a heartbeat has its own goroutine
 		return w.ResponseWriter.Write(data)
 	}
-	slowChunkTime := max(slowTransferTime*streamChunkBytes/time.Duration(max(w.reads.byteCount, len(data))), minSlowChunkTime)
-	for chunk := range slices.Chunk(data, streamChunkBytes) {
-		var writtenBytes int
-		w.reads.runTransfer(slowChunkTime, func() { writtenBytes, err = w.ResponseWriter.Write(chunk) })
-		if byteCount += writtenBytes; err != nil {
-			break
-		}
-	}
+	w.reads.runTransfer(func() { byteCount, err = w.ResponseWriter.Write(data) })
 	return byteCount, err
 }
 

@@ -70,7 +70,7 @@ func (g *Gateway) runWatcher(
 		response := newEpoch(sessionServer.ClusterID).convertFrame(frame)
 		progress.frameCount.Add(1)
 		share.setBytes(0, proto.Size(response))
-		if share.reservation.runTransfer(slowTransferTime, func() { err = send(response) }); err != nil {
+		if share.reservation.runTransfer(func() { err = send(response) }); err != nil {
 			return err
 		}
 		share.releaseBytes()
