@@ -242,7 +242,7 @@ func (s *session) open() {
 	}
 	identity := frontend.Identity{Principal: s.principal.Name, Address: s.conn.RemoteAddr().String(), IsMaintenance: s.isMaintenance}
 	if !s.principal.Admin {
-		identity.CanRead, identity.ReadablePrefixes = s.principal.CanRead, slices.Concat(s.principal.Read, s.principal.Write)
+		identity.CanRead, identity.ReadablePrefixes = s.principal.CanRead, s.principal.ListReadablePrefixes()
 		if identity.Ranges = s.principal.CompileRanges(); identity.Ranges != nil {
 			identity.RightsName = fmt.Sprintf("%q %#v", identity.ReadablePrefixes, s.principal.Ranges)
 		}

@@ -1912,6 +1912,7 @@ type TraverseRequest struct {
 	Locations     []uint32               `protobuf:"varint,6,rep,packed,name=locations,proto3" json:"locations,omitempty"`                       // as in ReadRequest
 	Transaction   uint64                 `protobuf:"fixed64,7,opt,name=transaction,proto3" json:"transaction,omitempty"`                         // as in ScanRequest
 	SkipsCache    bool                   `protobuf:"varint,8,opt,name=skips_cache,json=skipsCache,proto3" json:"skips_cache,omitempty"`          // as in ReadRequest
+	CallerRights  *ReadRights            `protobuf:"bytes,9,opt,name=caller_rights,json=callerRights,proto3" json:"caller_rights,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2000,6 +2001,13 @@ func (x *TraverseRequest) GetSkipsCache() bool {
 		return x.SkipsCache
 	}
 	return false
+}
+
+func (x *TraverseRequest) GetCallerRights() *ReadRights {
+	if x != nil {
+		return x.CallerRights
+	}
+	return nil
 }
 
 // Acknowledge tells the attempt's retaining shard that the application has seen the commit, so
@@ -2298,7 +2306,7 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\x0eResolveRequest\x12!\n" +
 	"\fattempt_time\x18\x01 \x01(\x04R\vattemptTime\x12#\n" +
 	"\rattempt_nonce\x18\x02 \x01(\x06R\fattemptNonce\x12\"\n" +
-	"\fparticipants\x18\x03 \x03(\rR\fparticipants\"\xf1\x01\n" +
+	"\fparticipants\x18\x03 \x03(\rR\fparticipants\"\xb2\x02\n" +
 	"\x0fTraverseRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x16\n" +
 	"\x06labels\x18\x02 \x03(\tR\x06labels\x12\x14\n" +
@@ -2308,7 +2316,8 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\tlocations\x18\x06 \x03(\rR\tlocations\x12 \n" +
 	"\vtransaction\x18\a \x01(\x06R\vtransaction\x12\x1f\n" +
 	"\vskips_cache\x18\b \x01(\bR\n" +
-	"skipsCache\"k\n" +
+	"skipsCache\x12?\n" +
+	"\rcaller_rights\x18\t \x01(\v2\x1a.qgraph.wire.v1.ReadRightsR\fcallerRights\"k\n" +
 	"\vAcknowledge\x12!\n" +
 	"\fattempt_time\x18\x01 \x01(\x04R\vattemptTime\x12#\n" +
 	"\rattempt_nonce\x18\x02 \x01(\x06R\fattemptNonce\x12\x14\n" +
@@ -2386,6 +2395,7 @@ var file_qgraph_wire_v1_client_proto_goTypes = []any{
 	(*Part)(nil),             // 46: qgraph.wire.v1.Part
 	(*RefreshOptions)(nil),   // 47: qgraph.wire.v1.RefreshOptions
 	(*Marker)(nil),           // 48: qgraph.wire.v1.Marker
+	(*ReadRights)(nil),       // 49: qgraph.wire.v1.ReadRights
 }
 var file_qgraph_wire_v1_client_proto_depIdxs = []int32{
 	2,  // 0: qgraph.wire.v1.Hello.peer:type_name -> qgraph.wire.v1.PeerHello
@@ -2434,11 +2444,12 @@ var file_qgraph_wire_v1_client_proto_depIdxs = []int32{
 	46, // 43: qgraph.wire.v1.ValidateRequest.parts:type_name -> qgraph.wire.v1.Part
 	47, // 44: qgraph.wire.v1.ValidateRequest.refresh:type_name -> qgraph.wire.v1.RefreshOptions
 	48, // 45: qgraph.wire.v1.ValidateRequest.unchanged_since:type_name -> qgraph.wire.v1.Marker
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	49, // 46: qgraph.wire.v1.TraverseRequest.caller_rights:type_name -> qgraph.wire.v1.ReadRights
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_client_proto_init() }

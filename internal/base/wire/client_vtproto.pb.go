@@ -719,6 +719,7 @@ func (m *TraverseRequest) CloneVT() *TraverseRequest {
 	r.PrefersAtomic = m.PrefersAtomic
 	r.Transaction = m.Transaction
 	r.SkipsCache = m.SkipsCache
+	r.CallerRights = m.CallerRights.CloneVT()
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2823,6 +2824,16 @@ func (m *TraverseRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CallerRights != nil {
+		size, err := m.CallerRights.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4a
+	}
 	if m.SkipsCache {
 		i--
 		if m.SkipsCache {
@@ -4037,6 +4048,10 @@ func (m *TraverseRequest) SizeVT() (n int) {
 	}
 	if m.SkipsCache {
 		n += 2
+	}
+	if m.CallerRights != nil {
+		l = m.CallerRights.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9608,6 +9623,42 @@ func (m *TraverseRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SkipsCache = bool(v != 0)
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallerRights", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.CallerRights == nil {
+				m.CallerRights = &ReadRights{}
+			}
+			if err := m.CallerRights.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -175,9 +175,10 @@ type QueryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Query *Query                 `protobuf:"bytes,1,opt,name=query,proto3" json:"query,omitempty"`
 	// The puts and deletions of the run, and of earlier members of its batch. The result reflects them (H10).
-	Writes        []*Write `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
-	PrefersAtomic bool     `protobuf:"varint,3,opt,name=prefers_atomic,json=prefersAtomic,proto3" json:"prefers_atomic,omitempty"` // see Response.is_atomic
-	Transaction   uint64   `protobuf:"fixed64,4,opt,name=transaction,proto3" json:"transaction,omitempty"`                         // as in ScanRequest
+	Writes        []*Write    `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
+	PrefersAtomic bool        `protobuf:"varint,3,opt,name=prefers_atomic,json=prefersAtomic,proto3" json:"prefers_atomic,omitempty"` // see Response.is_atomic
+	Transaction   uint64      `protobuf:"fixed64,4,opt,name=transaction,proto3" json:"transaction,omitempty"`                         // as in ScanRequest
+	CallerRights  *ReadRights `protobuf:"bytes,5,opt,name=caller_rights,json=callerRights,proto3" json:"caller_rights,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,21 +241,73 @@ func (x *QueryRequest) GetTransaction() uint64 {
 	return 0
 }
 
+func (x *QueryRequest) GetCallerRights() *ReadRights {
+	if x != nil {
+		return x.CallerRights
+	}
+	return nil
+}
+
+// ReadRights limits one request of a server's call worker, whose session may read every key, to the rights of the
+// function's caller. It never leaves that server.
+type ReadRights struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Prefixes      []string               `protobuf:"bytes,1,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadRights) Reset() {
+	*x = ReadRights{}
+	mi := &file_qgraph_wire_v1_query_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadRights) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadRights) ProtoMessage() {}
+
+func (x *ReadRights) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_wire_v1_query_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadRights.ProtoReflect.Descriptor instead.
+func (*ReadRights) Descriptor() ([]byte, []int) {
+	return file_qgraph_wire_v1_query_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ReadRights) GetPrefixes() []string {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
 type QueryResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`                            // in the query's order
-	Cursor        string                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`                        // empty unless the page is full
-	Count         uint64                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`                         // for counts_only
-	Parts         []*Part                `protobuf:"bytes,4,rep,name=parts,proto3" json:"parts,omitempty"`                          // the ranges that validate the result
-	KeyPrefix     string                 `protobuf:"bytes,5,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"` // the query needs the read right on it
-	Totals        *Totals                `protobuf:"bytes,6,opt,name=totals,proto3" json:"totals,omitempty"`                        // for summed_field
+	Keys          []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`     // in the query's order
+	Cursor        string                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"` // empty unless the page is full
+	Count         uint64                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`  // for counts_only
+	Parts         []*Part                `protobuf:"bytes,4,rep,name=parts,proto3" json:"parts,omitempty"`   // the ranges that validate the result
+	Totals        *Totals                `protobuf:"bytes,6,opt,name=totals,proto3" json:"totals,omitempty"` // for summed_field
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QueryResult) Reset() {
 	*x = QueryResult{}
-	mi := &file_qgraph_wire_v1_query_proto_msgTypes[2]
+	mi := &file_qgraph_wire_v1_query_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -266,7 +319,7 @@ func (x *QueryResult) String() string {
 func (*QueryResult) ProtoMessage() {}
 
 func (x *QueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_query_proto_msgTypes[2]
+	mi := &file_qgraph_wire_v1_query_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -279,7 +332,7 @@ func (x *QueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResult.ProtoReflect.Descriptor instead.
 func (*QueryResult) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_query_proto_rawDescGZIP(), []int{2}
+	return file_qgraph_wire_v1_query_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *QueryResult) GetKeys() []string {
@@ -308,13 +361,6 @@ func (x *QueryResult) GetParts() []*Part {
 		return x.Parts
 	}
 	return nil
-}
-
-func (x *QueryResult) GetKeyPrefix() string {
-	if x != nil {
-		return x.KeyPrefix
-	}
-	return ""
 }
 
 func (x *QueryResult) GetTotals() *Totals {
@@ -346,20 +392,22 @@ const file_qgraph_wire_v1_query_proto_rawDesc = "" +
 	"\vcounts_only\x18\f \x01(\bR\n" +
 	"countsOnly\x12#\n" +
 	"\romits_objects\x18\r \x01(\bR\fomitsObjects\x12!\n" +
-	"\fsummed_field\x18\x0e \x01(\tR\vsummedField\"\xb3\x01\n" +
+	"\fsummed_field\x18\x0e \x01(\tR\vsummedField\"\xf4\x01\n" +
 	"\fQueryRequest\x12+\n" +
 	"\x05query\x18\x01 \x01(\v2\x15.qgraph.wire.v1.QueryR\x05query\x12-\n" +
 	"\x06writes\x18\x02 \x03(\v2\x15.qgraph.wire.v1.WriteR\x06writes\x12%\n" +
 	"\x0eprefers_atomic\x18\x03 \x01(\bR\rprefersAtomic\x12 \n" +
-	"\vtransaction\x18\x04 \x01(\x06R\vtransaction\"\xca\x01\n" +
+	"\vtransaction\x18\x04 \x01(\x06R\vtransaction\x12?\n" +
+	"\rcaller_rights\x18\x05 \x01(\v2\x1a.qgraph.wire.v1.ReadRightsR\fcallerRights\"(\n" +
+	"\n" +
+	"ReadRights\x12\x1a\n" +
+	"\bprefixes\x18\x01 \x03(\tR\bprefixes\"\xb1\x01\n" +
 	"\vQueryResult\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\x04R\x05count\x12*\n" +
-	"\x05parts\x18\x04 \x03(\v2\x14.qgraph.wire.v1.PartR\x05parts\x12\x1d\n" +
-	"\n" +
-	"key_prefix\x18\x05 \x01(\tR\tkeyPrefix\x12.\n" +
-	"\x06totals\x18\x06 \x01(\v2\x16.qgraph.wire.v1.TotalsR\x06totalsB6Z4github.com/dalmoor-freight/qgraph/internal/base/wireb\x06proto3"
+	"\x05parts\x18\x04 \x03(\v2\x14.qgraph.wire.v1.PartR\x05parts\x12.\n" +
+	"\x06totals\x18\x06 \x01(\v2\x16.qgraph.wire.v1.TotalsR\x06totalsJ\x04\b\x05\x10\x06B6Z4github.com/dalmoor-freight/qgraph/internal/base/wireb\x06proto3"
 
 var (
 	file_qgraph_wire_v1_query_proto_rawDescOnce sync.Once
@@ -373,25 +421,27 @@ func file_qgraph_wire_v1_query_proto_rawDescGZIP() []byte {
 	return file_qgraph_wire_v1_query_proto_rawDescData
 }
 
-var file_qgraph_wire_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_qgraph_wire_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_qgraph_wire_v1_query_proto_goTypes = []any{
 	(*Query)(nil),        // 0: qgraph.wire.v1.Query
 	(*QueryRequest)(nil), // 1: qgraph.wire.v1.QueryRequest
-	(*QueryResult)(nil),  // 2: qgraph.wire.v1.QueryResult
-	(*Write)(nil),        // 3: qgraph.wire.v1.Write
-	(*Part)(nil),         // 4: qgraph.wire.v1.Part
-	(*Totals)(nil),       // 5: qgraph.wire.v1.Totals
+	(*ReadRights)(nil),   // 2: qgraph.wire.v1.ReadRights
+	(*QueryResult)(nil),  // 3: qgraph.wire.v1.QueryResult
+	(*Write)(nil),        // 4: qgraph.wire.v1.Write
+	(*Part)(nil),         // 5: qgraph.wire.v1.Part
+	(*Totals)(nil),       // 6: qgraph.wire.v1.Totals
 }
 var file_qgraph_wire_v1_query_proto_depIdxs = []int32{
 	0, // 0: qgraph.wire.v1.QueryRequest.query:type_name -> qgraph.wire.v1.Query
-	3, // 1: qgraph.wire.v1.QueryRequest.writes:type_name -> qgraph.wire.v1.Write
-	4, // 2: qgraph.wire.v1.QueryResult.parts:type_name -> qgraph.wire.v1.Part
-	5, // 3: qgraph.wire.v1.QueryResult.totals:type_name -> qgraph.wire.v1.Totals
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 1: qgraph.wire.v1.QueryRequest.writes:type_name -> qgraph.wire.v1.Write
+	2, // 2: qgraph.wire.v1.QueryRequest.caller_rights:type_name -> qgraph.wire.v1.ReadRights
+	5, // 3: qgraph.wire.v1.QueryResult.parts:type_name -> qgraph.wire.v1.Part
+	6, // 4: qgraph.wire.v1.QueryResult.totals:type_name -> qgraph.wire.v1.Totals
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_query_proto_init() }
@@ -406,7 +456,7 @@ func file_qgraph_wire_v1_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qgraph_wire_v1_query_proto_rawDesc), len(file_qgraph_wire_v1_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

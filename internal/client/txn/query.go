@@ -144,15 +144,15 @@ func (t *Tx) fetchQuery(query *wire.Query) (*wire.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	request := &wire.QueryRequest{Query: query, Writes: writes, PrefersAtomic: t.isFirstReadOfView(), Transaction: t.getLockID()}
+	request := &wire.QueryRequest{
+		Query: query, Writes: writes, PrefersAtomic: t.isFirstReadOfView(), Transaction: t.getLockID(), CallerRights: t.buildCallerRights(),
+	}
 	response, err := t.call(&wire.Request{Operation: &wire.Request_Query{Query: request}})
-	switch rights := t.options.Rights; {
+	switch {
 	case err != nil:
 		return nil, err
 	case response.Query == nil:
 		return nil, errors.New("qgraph: the server answered a query without a result")
-	case rights != nil && !rights.CanRead(response.Query.KeyPrefix):
-		return nil, ConvertFailure(wire.NewQueryDenial(response.Query.KeyPrefix))
 	case response.IsAtomic:
 		t.view.set.items = make(map[itemName]setItem, len(response.Items))
 		for _, item := range response.Items {

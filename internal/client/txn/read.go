@@ -214,7 +214,8 @@ func (t *Tx) buildRead(names []itemName, options readOptions) (request *wire.Req
 	if t.lock != nil {
 		read.Transaction = t.lock.Lock
 	}
-	if selection := t.engine.referents.selection.Load(); selection != nil && options.isTransient {
+	// A leader selects referents without options.Rights, and the ReadMeter would reveal the size of a forbidden one.
+	if selection := t.engine.referents.selection.Load(); selection != nil && options.isTransient && t.options.Rights == nil {
 		read.ReferentLabels, read.ReferentPositions = selection.labels, selection.positions
 	}
 	for i, name := range names {

@@ -172,7 +172,7 @@ func (t *Tx) prefetchWalk(w *walk, level []string, depth, doneCount int) error {
 	}
 	request := &wire.TraverseRequest{
 		Keys: level[:min(len(level), limit)], Labels: slices.Clone(w.Labels), Transaction: t.getLockID(),
-		Depth: uint32(min(depth, limit)), Limit: uint32(limit), PrefersAtomic: t.isFirstReadOfView(),
+		Depth: uint32(min(depth, limit)), Limit: uint32(limit), PrefersAtomic: t.isFirstReadOfView(), CallerRights: t.buildCallerRights(),
 	}
 	// A rerun adds copies, so that the next one need not fetch the whole walk again.
 	request.SkipsCache = t.options.ReadOnly && t.stats.Attempts == 1 && !t.sessionServer.Cache.shouldAdmit(t.id)

@@ -21,6 +21,15 @@ type Rights interface {
 	CanRead(key string) bool
 	CanWrite(key string) bool
 	CanReadRange(start, end string) bool
+	ListReadablePrefixes() []string
+}
+
+// buildCallerRights returns the rights for a request whose keys only the front end finds, or nil if t has all of its Engine.
+func (t *Tx) buildCallerRights() *wire.ReadRights {
+	if t.options.Rights == nil {
+		return nil
+	}
+	return &wire.ReadRights{Prefixes: t.options.Rights.ListReadablePrefixes()}
 }
 
 func (t *Tx) checkReadRight(key string) error {

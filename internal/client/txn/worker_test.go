@@ -11,9 +11,10 @@ import (
 // deniedKey is the Rights to all other keys.
 type deniedKey string
 
-func (d deniedKey) CanRead(key string) bool     { return key != string(d) }
-func (d deniedKey) CanWrite(key string) bool    { return key != string(d) }
-func (deniedKey) CanReadRange(_, _ string) bool { return false }
+func (d deniedKey) CanRead(key string) bool      { return key != string(d) }
+func (d deniedKey) CanWrite(key string) bool     { return key != string(d) }
+func (deniedKey) CanReadRange(_, _ string) bool  { return false }
+func (deniedKey) ListReadablePrefixes() []string { return nil }
 
 // responseLimit is a ReadMeter that refuses a response of more bytes.
 type responseLimit int

@@ -106,6 +106,9 @@ func (p *Principal) CanRead(key string) bool {
 	return p.CanWrite(key) || isApplicationKey(key) && hasAnyPrefix(key, p.Read)
 }
 
+// ListReadablePrefixes returns the prefixes of the application keys that a principal without the admin right may read.
+func (p *Principal) ListReadablePrefixes() []string { return slices.Concat(p.Read, p.Write) }
+
 func isApplicationKey(key string) bool { return !strings.HasPrefix(key, keyspace.SystemPrefix) }
 
 // CanWrite reports whether the principal may write key.

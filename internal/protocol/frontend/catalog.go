@@ -106,15 +106,16 @@ func (cc *catalogCache) fetchCatalogFrom(s *session, shard uint32, done func(*wi
 
 // compileQuery calls done, possibly at once, with a plan or a failure. The plan's index may have been dropped since;
 // its leaders then refuse to scan it. Any other result for an index comes from a catalog that was fetched for it.
-func (cc *catalogCache) compileQuery(s *session, source *wire.Query, done func(*query.Plan, *wire.Failure)) {
-	if plan, failure := cc.compileWithCatalog(s, source); !needsCurrentCatalog(source, plan) {
+func (cc *catalogCache) compileQuery(s *session, request *wire.QueryRequest, done func(*query.Plan, *wire.Failure)) {
+	source, rights := request.Query, s.restrictRights(request.CallerRights)
+	if plan, failure := cc.compileWithCatalog(rights, source); !needsCurrentCatalog(source, plan) {
 		done(plan, failure)
 	} else {
 		cc.fetchCatalog(s, func(response *wire.Response) {
 			if response.Failure != nil {
 				done(nil, response.Failure)
 			} else {
-				done(cc.compileWithCatalog(s, source))
+				done(cc.compileWithCatalog(rights, source))
 			}
 		})
 	}

@@ -22,7 +22,7 @@ func (rs *readService) runQuery(op *operation, request *wire.QueryRequest) {
 		op.finish(&wire.Response{Failure: wire.NewFailure(wire.Code_CODE_INVALID, "a sum needs every server to be upgraded")})
 		return
 	}
-	rs.catalogs.compileQuery(op.session, request.Query, func(plan *query.Plan, failure *wire.Failure) {
+	rs.catalogs.compileQuery(op.session, request, func(plan *query.Plan, failure *wire.Failure) {
 		if failure != nil {
 			op.finish(&wire.Response{Failure: failure})
 			return

@@ -1,6 +1,8 @@
 package frontend
 
 import (
+	"slices"
+
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/view"
 )
@@ -10,13 +12,16 @@ type traversal struct {
 	*operation
 	*view.Traversal
 	request       *wire.TraverseRequest
-	checkedCount  int // the reached keys that the client may read
-	responseCount int // the leaders' responses that had items
+	rights        *session // see restrictRights
+	checkedCount  int      // the reached keys that the client may read
+	responseCount int      // the leaders' responses that had items
 	isCopied      bool
 }
 
 func (rs *readService) traverse(op *operation, request *wire.TraverseRequest) {
-	rs.continueTraversal(&traversal{operation: op, Traversal: view.NewTraversal(request, maxResponseBytes), request: request})
+	rs.continueTraversal(&traversal{
+		operation: op, Traversal: view.NewTraversal(request, maxResponseBytes), request: request, rights: op.session.restrictRights(request.CallerRights),
+	})
 }
 
 // continueTraversal starts the next round of t, or ends it.
@@ -57,15 +62,18 @@ func (rs *readService) continueTraversal(t *traversal) {
 
 func (t *traversal) reachesUnreadableKey() bool {
 	nodes := t.GetNodes()
-	for ; t.session.canRead != nil && t.checkedCount < len(nodes); t.checkedCount++ {
-		if !t.session.canRead(nodes[t.checkedCount].Key) {
+	for ; t.rights.canRead != nil && t.checkedCount < len(nodes); t.checkedCount++ {
+		if !t.rights.canRead(nodes[t.checkedCount].Key) {
 			return true
 		}
 	}
 	return false
 }
 
-func (t *traversal) takeResponse(_ *wire.ShardRequest, response *wire.ShardResponse) {
+func (t *traversal) takeResponse(request *wire.ShardRequest, response *wire.ShardResponse) {
+	if t.rights != t.session { // the callGroup applies only the session's rights, and still uses the items
+		response.Items = t.rights.selectTraversed(slices.Clone(response.Items), request.Read.GetKeys())
+	}
 	if len(response.Items) > 0 {
 		t.responseCount++
 		t.isCopied = t.responseCount == 1 && response.View.GetIsConfirmed()

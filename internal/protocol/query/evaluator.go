@@ -286,7 +286,7 @@ func (e *Evaluator) VisitObjects(visit func(key string, body *wire.Item)) {
 
 // BuildResult follows a PlanScans without scans. The ranges end at the last key of a full page.
 func (e *Evaluator) BuildResult() *wire.QueryResult {
-	result := &wire.QueryResult{KeyPrefix: e.KeyPrefix}
+	result := new(wire.QueryResult)
 	start, end := e.Start, e.End
 	if e.CountsOnly {
 		if result.Count = uint64(e.countEntries()); e.SummedField != 0 {

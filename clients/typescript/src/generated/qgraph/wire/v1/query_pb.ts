@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file qgraph/wire/v1/query.proto.
  */
 export const file_qgraph_wire_v1_query: GenFile = /*@__PURE__*/
-  fileDesc("ChpxZ3JhcGgvd2lyZS92MS9xdWVyeS5wcm90bxIOcWdyYXBoLndpcmUudjEihwIKBVF1ZXJ5Eg0KBWluZGV4GAEgASgJEhEKCXJlZmVyc190bxgCIAEoCRINCgVlcXVhbBgDIAMoCRIOCgZwcmVmaXgYBCABKAkSDQoFc3RhcnQYBSABKAkSCwoDZW5kGAYgASgJEhYKDmV4Y2x1ZGVzX3N0YXJ0GAcgASgIEhQKDGluY2x1ZGVzX2VuZBgIIAEoCBISCgppc19yZXZlcnNlGAkgASgIEg4KBmN1cnNvchgKIAEoCRINCgVsaW1pdBgLIAEoBBITCgtjb3VudHNfb25seRgMIAEoCBIVCg1vbWl0c19vYmplY3RzGA0gASgIEhQKDHN1bW1lZF9maWVsZBgOIAEoCSKIAQoMUXVlcnlSZXF1ZXN0EiQKBXF1ZXJ5GAEgASgLMhUucWdyYXBoLndpcmUudjEuUXVlcnkSJQoGd3JpdGVzGAIgAygLMhUucWdyYXBoLndpcmUudjEuV3JpdGUSFgoOcHJlZmVyc19hdG9taWMYAyABKAgSEwoLdHJhbnNhY3Rpb24YBCABKAYimwEKC1F1ZXJ5UmVzdWx0EgwKBGtleXMYASADKAkSDgoGY3Vyc29yGAIgASgJEg0KBWNvdW50GAMgASgEEiMKBXBhcnRzGAQgAygLMhQucWdyYXBoLndpcmUudjEuUGFydBISCgprZXlfcHJlZml4GAUgASgJEiYKBnRvdGFscxgGIAEoCzIWLnFncmFwaC53aXJlLnYxLlRvdGFsc0I2WjRnaXRodWIuY29tL2RhbG1vb3ItZnJlaWdodC9xZ3JhcGgvaW50ZXJuYWwvYmFzZS93aXJlYgZwcm90bzM", [file_qgraph_wire_v1_transaction]);
+  fileDesc("ChpxZ3JhcGgvd2lyZS92MS9xdWVyeS5wcm90bxIOcWdyYXBoLndpcmUudjEihwIKBVF1ZXJ5Eg0KBWluZGV4GAEgASgJEhEKCXJlZmVyc190bxgCIAEoCRINCgVlcXVhbBgDIAMoCRIOCgZwcmVmaXgYBCABKAkSDQoFc3RhcnQYBSABKAkSCwoDZW5kGAYgASgJEhYKDmV4Y2x1ZGVzX3N0YXJ0GAcgASgIEhQKDGluY2x1ZGVzX2VuZBgIIAEoCBISCgppc19yZXZlcnNlGAkgASgIEg4KBmN1cnNvchgKIAEoCRINCgVsaW1pdBgLIAEoBBITCgtjb3VudHNfb25seRgMIAEoCBIVCg1vbWl0c19vYmplY3RzGA0gASgIEhQKDHN1bW1lZF9maWVsZBgOIAEoCSK7AQoMUXVlcnlSZXF1ZXN0EiQKBXF1ZXJ5GAEgASgLMhUucWdyYXBoLndpcmUudjEuUXVlcnkSJQoGd3JpdGVzGAIgAygLMhUucWdyYXBoLndpcmUudjEuV3JpdGUSFgoOcHJlZmVyc19hdG9taWMYAyABKAgSEwoLdHJhbnNhY3Rpb24YBCABKAYSMQoNY2FsbGVyX3JpZ2h0cxgFIAEoCzIaLnFncmFwaC53aXJlLnYxLlJlYWRSaWdodHMiHgoKUmVhZFJpZ2h0cxIQCghwcmVmaXhlcxgBIAMoCSKNAQoLUXVlcnlSZXN1bHQSDAoEa2V5cxgBIAMoCRIOCgZjdXJzb3IYAiABKAkSDQoFY291bnQYAyABKAQSIwoFcGFydHMYBCADKAsyFC5xZ3JhcGgud2lyZS52MS5QYXJ0EiYKBnRvdGFscxgGIAEoCzIWLnFncmFwaC53aXJlLnYxLlRvdGFsc0oECAUQBkI2WjRnaXRodWIuY29tL2RhbG1vb3ItZnJlaWdodC9xZ3JhcGgvaW50ZXJuYWwvYmFzZS93aXJlYgZwcm90bzM", [file_qgraph_wire_v1_transaction]);
 
 /**
  * Query selects a range of an index, of an object's referrers or, without either, of the keys. Package qgraph
@@ -136,6 +136,11 @@ export type QueryRequest = Message<"qgraph.wire.v1.QueryRequest"> & {
    * @generated from field: fixed64 transaction = 4;
    */
   transaction: bigint;
+
+  /**
+   * @generated from field: qgraph.wire.v1.ReadRights caller_rights = 5;
+   */
+  callerRights?: ReadRights | undefined;
 };
 
 /**
@@ -144,6 +149,26 @@ export type QueryRequest = Message<"qgraph.wire.v1.QueryRequest"> & {
  */
 export const QueryRequestSchema: GenMessage<QueryRequest> = /*@__PURE__*/
   messageDesc(file_qgraph_wire_v1_query, 1);
+
+/**
+ * ReadRights limits one request of a server's call worker, whose session may read every key, to the rights of the
+ * function's caller. It never leaves that server.
+ *
+ * @generated from message qgraph.wire.v1.ReadRights
+ */
+export type ReadRights = Message<"qgraph.wire.v1.ReadRights"> & {
+  /**
+   * @generated from field: repeated string prefixes = 1;
+   */
+  prefixes: string[];
+};
+
+/**
+ * Describes the message qgraph.wire.v1.ReadRights.
+ * Use `create(ReadRightsSchema)` to create a new message.
+ */
+export const ReadRightsSchema: GenMessage<ReadRights> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_query, 2);
 
 /**
  * @generated from message qgraph.wire.v1.QueryResult
@@ -178,13 +203,6 @@ export type QueryResult = Message<"qgraph.wire.v1.QueryResult"> & {
   parts: Part[];
 
   /**
-   * the query needs the read right on it
-   *
-   * @generated from field: string key_prefix = 5;
-   */
-  keyPrefix: string;
-
-  /**
    * for summed_field
    *
    * @generated from field: qgraph.wire.v1.Totals totals = 6;
@@ -197,5 +215,5 @@ export type QueryResult = Message<"qgraph.wire.v1.QueryResult"> & {
  * Use `create(QueryResultSchema)` to create a new message.
  */
 export const QueryResultSchema: GenMessage<QueryResult> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_query, 2);
+  messageDesc(file_qgraph_wire_v1_query, 3);
 
