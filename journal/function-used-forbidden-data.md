@@ -19,7 +19,7 @@ prefetch of a traversal and the referents of a read had none: their objects were
 |---|---|
 | scan | at the start of `Scan`, before the scan is recorded for a lock request |
 | query, count, sum | the request has the caller's prefixes (`ReadRights`), and the front end compiles it as it would for that caller |
-| traversal | the request has them too, and the front end stops at the first forbidden key, as for a client |
+| traversal | each level is checked before its prefetch; the request has the prefixes too, and the front end stops at the first forbidden key, as for a client |
 | read | a restricted run requests no referents |
 
 `ReadRights` goes only from a worker to its own server, so it needs no cluster version. A restricted session ignores it.
@@ -33,5 +33,6 @@ charged only then. A member of a batch whose read fails runs again alone, so no 
 **Cost.** A function without a call right needs one more request for a dependent read that a referent would have served. That is
 a read of another shard than the call's. It was not timed. Functions with a call right are unchanged.
 
-**Tests.** `TestForbiddenScanGetsNoPageOfAGrant` in `internal/client/txn`, and `TestErrorsOfARestrictedFunctionRevealNoForbiddenObject`
+**Tests.** `TestForbiddenScanGetsNoPageOfAGrant` and `TestTraversalFromAForbiddenKeySendsNoRequest` in `internal/client/txn`, and
+`TestErrorsOfARestrictedFunctionRevealNoForbiddenObject`
 in the simulator.

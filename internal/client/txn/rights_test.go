@@ -40,3 +40,15 @@ func TestForbiddenScanGetsNoPageOfAGrant(t *testing.T) {
 		t.Fatalf("got %v and the objects %v, expected ErrPermissionDenied", err, scanned)
 	}
 }
+
+// Whether a request is needed would depend on the cached copies of other callers.
+func TestTraversalFromAForbiddenKeySendsNoRequest(t *testing.T) {
+	engine, runtime := newScriptedEngine(t)
+	err := engine.Run(t.Context(), Options{Rights: deniedKey("secret")}, func(tx *Tx) error {
+		_, err := tx.Traverse(Traversal{Roots: []string{"secret"}, Depth: 1})
+		return err
+	})
+	if !errors.Is(err, ErrPermissionDenied) || len(runtime.requests) > 0 {
+		t.Fatalf("got %v and the requests %v, expected ErrPermissionDenied and none", err, runtime.requests)
+	}
+}

@@ -101,6 +101,11 @@ func (t *Tx) runWalk(w *walk) ([]Object, error) {
 	}
 	for remainingDepth := w.Depth; len(w.next) > 0; remainingDepth-- {
 		level := w.takeLevel()
+		for i := 0; t.options.Rights != nil && i < len(level); i++ { // before a lookup or a prefetch
+			if err := t.checkReadRight(level[i]); err != nil {
+				return nil, err
+			}
+		}
 		if !prefetched && remainingDepth > 0 && !t.areBodiesLocal(level) {
 			prefetched = true
 			if err := t.prefetchWalk(w, level, remainingDepth, len(objects)); err != nil {
