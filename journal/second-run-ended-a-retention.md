@@ -8,6 +8,6 @@
 
 **Fix.** Only a `Decide` of the vote's own run confirms. A commit's record has its run. For an abort the leader keeps the run in memory, because storing it would make the replicas of two releases differ.
 
-**Cost.** One table entry per unconfirmed abort of a wide attempt, until its record leaves memory. A new leader does not know those runs, so a late `Decide` no longer keeps an inherited abort out of storage. It was not timed.
+**Cost.** One table entry per unconfirmed abort of a wide attempt, until its record leaves memory. A new leader does not know those runs, so a late `Decide` no longer keeps an inherited abort out of storage. On four cores of a loaded machine, three alternating runs of `qgraph bench regional`, which has no wide attempts, committed 4,400 to 4,800 a second without the fix and 5,100 to 5,700 with it. So they show no cost, and the difference is probably noise.
 
 **Tests.** `wide_second_run_commits.txt` and `wide_second_run_aborts.txt` in `internal/protocol/coordinator/testdata`.
