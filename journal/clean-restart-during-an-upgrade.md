@@ -1,4 +1,4 @@
-# A clean restart during an upgrade loses the vote (open)
+# A clean restart during an upgrade loses the vote
 
 **Found by** an independent test of the upgrade from 141b739.
 
@@ -10,3 +10,5 @@
 only if all three running servers were upgraded. A claim that waits for an old grantor would also be carried into the server's later records. That was not tried.
 
 **Test.** `TestCleanRestartDuringAnUpgradeWithTwoServersDown`, expected to fail.
+
+**Since then.** Servers no longer run beside those of 141b739, so the case and its test are gone.

@@ -188,8 +188,8 @@ CI now sets that, and runs the package alone. Fewer parallel tests made no diffe
 `TestLargestBatchIsFollowedBySmallOnes` exceeded its 20 s in three runs of CI. Its 66 MiB were 8.6 million integers, whose encoding and decoding the race detector instruments one by one.
 The batch is now one byte string of that size. The timeout and the assertions are unchanged.
 
-## One function's share of the call slots (open)
+## One function's share of the call slots
 
 `TestOneFunctionCannotOccupyAllCallSlots` failed in two runs of CI, when 32 of its large calls filled the server's budget of request bytes. The test is unchanged, because two replacements failed.
 One waited for 33 refusals. It passed, but checked no cause, and would hang if 32 calls stayed. The other repeated each call until the limit per function refused it, and never ended.
-So that limit is probably not reached before the budget of bytes is full, which would make this a bug of the server.
+So that limit is probably not reached before the budget of bytes is full, which would make this a bug of the server. It [was one](calls-filled-the-request-budget.md).

@@ -1,4 +1,4 @@
-# A full backup over a slow link hides later cuts (open)
+# A full backup over a slow link hides later cuts
 
 - **Found by** an independent test of the operator's tools.
 - **Symptom.** At 0.7 Mbit/s, `--as-of` between a full backup's time and the next cut gave a state 14 s old. The two times that the command prints were true.
@@ -7,3 +7,5 @@
   Dating the backup before the download would give it [later functions](archived-functions-time.md). Neither was tried.
 - **Workaround.** Name a time just before the full backup's, or after the next cut.
 - **Test.** `TestSlowFullBackupHidesNoLaterCut` is expected to fail.
+
+**Since then.** [Time markers](time-markers.md) replaced the cuts, and that test passes.

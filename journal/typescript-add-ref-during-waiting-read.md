@@ -1,4 +1,4 @@
-# An `addRef` during a read that waits for a `nest` makes a later put fail (open)
+# An `addRef` during a read that waits for a `nest` makes a later put fail
 
 **Found by** an independent test of the clients.
 
@@ -9,3 +9,5 @@
 **Not fixed.** The read does miss that change, so removing the refusal would lose a write. A fix needs a copy of the overlay without the later outer writes.
 
 **Test.** An expected failure in `clients/typescript/test/known_bugs.test.ts`.
+
+**Since then.** [Any use of the outer transaction](typescript-nest-has-one-rule.md) while its nest is open fails the update, so this program is refused at once.
