@@ -125,7 +125,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [Reading other shards before a lock's grant](lock-prefetch.md)
 - [A hot object spreads a pending attempt's locks](locks-behind-a-pending-attempt.md)
 - [A pending attempt keeps its locks on healthy shards](locks-of-pending-attempts.md)
-- [A paused client blocks a hot object for one lease per queued update (open)](paused-client-blocked-a-hot-object.md)
+- [A paused client blocks a hot object for one lease per queued update](paused-client-blocked-a-hot-object.md)
 - [The model reported a correct counter read as stale](provisional-counter-read.md)
 - [A write had two versions](provisional-versions.md)
 - [One reader could block a key's writers for ever](reader-starves-writers.md)
@@ -302,6 +302,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [Without the metadata's shard, change logs filled healthy disks](change-logs-filled-healthy-disks.md)
 - [A Python consumer stopped at one large transaction](python-consumer-stopped-at-a-large-transaction.md)
 - [Idle long polls starved partitions that had changes](idle-polls-starved-partitions.md)
+- [One reader could fill the table of consumers](one-reader-filled-the-consumer-table.md)
 
 ## Backup and restore
 
@@ -346,7 +347,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [S3: retries, credentials, versions and Google Cloud Storage](s3-retries-and-services.md)
 - [One damaged block prevented any salvage](salvage-with-damage.md)
 - [A restore to a time without cuts had later commits if a server's clock was behind](server-clock-behind-in-a-long-interruption.md)
-- [A full backup over a slow link hides later cuts (open)](slow-full-backup-hides-later-cuts.md)
+- [A full backup over a slow link hides later cuts](slow-full-backup-hides-later-cuts.md)
 - [Snapshots for backup and export](snapshots.md)
 - [A restore to the first seconds after an interruption had outdated functions](stale-functions-after-an-interruption.md)
 - [A stalled upload ended all full backups](stalled-archive-upload.md)
@@ -374,6 +375,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [A restore or promotion dropped an unfinished replacement of an index](unfinished-replacement-was-dropped.md)
 - [A standby's waiting backup exited when its servers restarted](waiting-backup-exited-at-a-restart.md)
 - [A starting backup can exceed a small `--memory` (open)](starting-backup-exceeds-a-small-memory-limit.md)
+- [A continuous backup did not notice a damaged file of changes (open if it is encrypted)](damaged-file-of-changes.md)
 
 ## Standby and promotion
 
@@ -515,7 +517,7 @@ Each file records one decision or one bug: the problem, the options with their n
 
 ## Upgrades and formats
 
-- [A clean restart during an upgrade loses the vote (open)](clean-restart-during-an-upgrade.md)
+- [A clean restart during an upgrade loses the vote](clean-restart-during-an-upgrade.md)
 - [The cluster version](cluster-version.md)
 - [Deleting cluster version 1](deleting-cluster-version-1.md)
 - [Generating only the wire code that is used](generated-wire-code.md)
@@ -572,6 +574,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [A certificate in a pipe was read twice](certificate-in-a-pipe-was-read-twice.md)
 - [Each Kubernetes node got every server's private key](kubernetes-keys.md)
 - [A restarted server called an unrevoked name revoked](missed-unrevoke.md)
+- [A function with its caller's rights fetched data before it checked them](function-used-forbidden-data.md)
 
 ## JSON values
 
@@ -593,7 +596,7 @@ Each file records one decision or one bug: the problem, the options with their n
 ## TypeScript client
 
 - [TypeScript's `add` ignored a misnamed bound](typescript-add-ignores-unknown-bound.md)
-- [An `addRef` during a read that waits for a `nest` makes a later put fail (open)](typescript-add-ref-during-waiting-read.md)
+- [An `addRef` during a read that waits for a `nest` makes a later put fail](typescript-add-ref-during-waiting-read.md)
 - [The result of an assignment replaced a JSON document](typescript-assignment-result.md)
 - [Chromium delayed new sockets beyond the handshake timeout](typescript-browser-throttling.md)
 - [Chromium could not open a session with a server in TLS mode](typescript-browser-tls.md)

@@ -19,17 +19,19 @@ chosen, because it covers one type, and only inside a request.
 
 A second model-run test began its handler with `del signal_number, frame`, and the exception was swallowed again. Now a function that has deleted an argument counts as a handler if `signal.getsignal` returns it.
 
-That missed a handler that had uninstalled itself, or had overwritten its frame argument, as a walk of the stack does. A wrong guess was that no rule could find those. Only the main thread installs handlers, and they interrupt only that one.
-So the client lists them before each request and run, and looks for their code in the traceback. A handler's number among the arguments counts like the frame.
+That missed a handler that had uninstalled itself. Only the main thread installs handlers, and they interrupt only that one. So the client lists them before each request and run, and looks for their code in the traceback.
+
+**Tried, and undone.** 6c7fc643 also took a signal's number among the arguments for the frame, to find a handler that overwrites that, as a walk of the stack does. But all functions of one decorator share their code.
+A model-run test decorated a handler of SIGTERM and a helper that got depot 15. The helper's exception from inconsistent reads then reached the caller without a validation, which is worse.
 
 Taking every frame outside the standard library for a handler would end failover under libraries that replace sockets. Wrapping the installed handlers would change the application's global state.
 
 **Cost.** A list takes 2 µs with `_signal.getsignal`, and 42 µs with the public wrapper. A request takes two.
 
-**Still missed.** A handler that overwrites both arguments, because a direct call of the same function leaves the same traceback. And one that hides its frame and is installed and removed inside one run of an update's function:
+**Open.** A handler that overwrites its frame argument is missed, because a direct call of the same function leaves the same traceback. So is one that hides its frame and is installed and removed inside one run of an update's function:
 its exception is treated like the function's own, which a conflict replaces with a rerun.
 
 ## Test
 
-The three `test_signal_handler_may_*`.
+The three `test_signal_handler_may_*`, of which `_overwrite_its_frame_argument` is expected to fail, and `test_function_that_shares_a_decorator_with_a_handler_is_no_handler`.
 The two `test_exception_of_a_signal_handler_*`, and `test_connect_tries_the_next_address_unless_a_signal_handler_has_raised`.

@@ -63,22 +63,18 @@ def is_from_signal_handler(error: BaseException, earlier_handlers: list[object])
     earlier_handlers is from list_signal_handlers before the failed operation, because a handler may uninstall itself.
     """
     frames = (frame for frame, _ in traceback.walk_tb(error.__traceback__))
-    handlers = [*zip(_SIGNAL_NUMBERS * 2, earlier_handlers + list_signal_handlers(), strict=True)]
-    codes = [(number, _find_code(handler)) for number, handler in handlers if callable(handler)]
-    return any(
-        _is_handler_call(caller, callee, [number for number, code in codes if code is callee.f_code])
-        for caller, callee in itertools.pairwise(frames)
-    )
+    handler_codes = [_find_code(handler) for handler in earlier_handlers + list_signal_handlers() if callable(handler)]
+    return any(_is_handler_call(caller, callee, handler_codes) for caller, callee in itertools.pairwise(frames))
 
 
-def _is_handler_call(caller: FrameType, callee: FrameType, handled_numbers: list[int]) -> bool:
-    """Report whether callee has the interrupted frame or one of handled_numbers as an argument, or handles a signal and has deleted one."""
+def _is_handler_call(caller: FrameType, callee: FrameType, handler_codes: list[CodeType | None]) -> bool:
+    """Report whether callee has the interrupted frame as an argument, or has deleted an argument and is in handler_codes."""
     names, variadic_name, _, values = inspect.getargvalues(callee)
     variadic = values.get(variadic_name or "")
-    arguments = (*map(values.get, names), *(variadic if isinstance(variadic, tuple) else ()))
-    if any(argument is caller or (isinstance(argument, int) and argument in handled_numbers) for argument in arguments):
+    if any(argument is caller for argument in (*map(values.get, names), *(variadic if isinstance(variadic, tuple) else ()))):
         return True
-    return bool(handled_numbers) and any(name and name not in values for name in (*names, variadic_name))
+    has_deleted_argument = any(name and name not in values for name in (*names, variadic_name))
+    return has_deleted_argument and any(code is callee.f_code for code in handler_codes)
 
 
 def _find_code(handler: object) -> CodeType | None:
