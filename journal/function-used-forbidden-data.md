@@ -36,3 +36,16 @@ a read of another shard than the call's. It was not timed. Functions with a call
 **Tests.** `TestForbiddenScanGetsNoPageOfAGrant` and `TestTraversalFromAForbiddenKeySendsNoRequest` in `internal/client/txn`, and
 `TestErrorsOfARestrictedFunctionRevealNoForbiddenObject`
 in the simulator.
+
+**Times.** The median of a restricted function's sequential calls in ms, in three alternate runs on a loaded machine with three servers.
+The runs differ more than the versions do.
+
+| the function | before | after |
+|---|---|---|
+| increments one object | 4.3, 3.6, 7.3 | 3.4, 3.7, 5.1 |
+| scans 5 objects | 5.2, 3.7, 7.2 | 4.8, 4.6, 5.8 |
+| scans 500 | 9.8, 8.5, 10.8 | 9.9, 8.4, 11.1 |
+| queries 5 | 5.3, 3.6, 6.4 | 4.4, 4.2, 6.1 |
+| queries 500 | 10.2, 10.5, 11.8 | 11.1, 10.3, 13.0 |
+| traverses 5 | 3.9, 3.0, 5.1 | 4.0, 2.6, 4.5 |
+| traverses 500 | 7.5, 6.7, 8.5 | 6.6, 8.0, 9.1 |
