@@ -47,7 +47,11 @@ type detector struct {
 	minRoundTrip    time.Duration // 0 before the first sample
 	// baseRoundTrip follows a shorter sample at once, and a longer one slowly.
 	baseRoundTrip time.Duration
-	distance      time.Duration // see GetDistance
+	// unloadedRoundTrip is the lowest sample since the last one that this server sent while unloaded. A longer route
+	// raises the demand, but only after that ping has left.
+	unloadedRoundTrip time.Duration
+	isSampleUnloaded  bool
+	distance          time.Duration // see GetDistance
 }
 
 func (d *detector) isSilent() bool { return d.level == accrual.Failed }
@@ -69,6 +73,7 @@ func (t *Table) recordPing(l *link, batch *wire.PeerBatch) {
 	l.accrual.RecordProbe(now)
 	if l.sampleRound == 0 {
 		l.sampleRound, l.sampleSentAt = t.round, t.monitor.GetRunningTime(now)
+		l.isSampleUnloaded = t.process.Scheduler.IsUnloaded()
 	}
 	batch.NearestRoundTripUs = uint32(t.nearestRoundTrip.Microseconds())
 	batch.SyncLatencyMs = uint32(t.process.RecentSyncLatency.Milliseconds())
@@ -98,6 +103,9 @@ func (t *Table) recordReceipt(l *link, batch *wire.PeerBatch, isReset bool) {
 		}
 		l.minRoundTrip = min(cmp.Or(l.minRoundTrip, l.latestRoundTrip), l.latestRoundTrip)
 		l.baseRoundTrip = min(l.latestRoundTrip, l.baseRoundTrip+(min(l.latestRoundTrip, accrual.MaxTimeout)-l.baseRoundTrip)/8)
+		if l.isSampleUnloaded || l.latestRoundTrip < l.unloadedRoundTrip {
+			l.unloadedRoundTrip = l.latestRoundTrip
+		}
 		l.accrual.RecordRoundTrip(l.latestRoundTrip)
 		l.roundTrip, l.retransmissionTimeout = l.accrual.GetRoundTrip(), l.accrual.GetRetransmissionTimeout()
 	}

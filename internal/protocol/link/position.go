@@ -77,14 +77,14 @@ func (t *Table) updateProbations(elapsed time.Duration) {
 // GetDistance returns the lowest round trip so far to a replication peer in another zone, and 0 for any other server.
 func (t *Table) GetDistance(server uint32) time.Duration { return t.get(server).distance }
 
-// FindLongestRoundTrips returns the maxima, over the live replication peers, of the lowest round trip so far and of the recent lowest one.
-func (t *Table) FindLongestRoundTrips() (lowest, recent time.Duration) {
+// FindLongestRoundTrips returns the maxima, over the live replication peers, of the round trip without load and of the recent lowest one.
+func (t *Table) FindLongestRoundTrips() (unloaded, recent time.Duration) {
 	for _, l := range t.active {
 		if l.isReplicationPeer && l.isAlive() {
-			lowest, recent = max(lowest, l.minRoundTrip), max(recent, l.baseRoundTrip)
+			unloaded, recent = max(unloaded, l.minRoundTrip, l.unloadedRoundTrip), max(recent, l.baseRoundTrip)
 		}
 	}
-	return lowest, recent
+	return unloaded, recent
 }
 
 // IsIsolated reports whether this server reaches too few replication peers to be part of any quorum.

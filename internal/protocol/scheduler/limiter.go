@@ -97,14 +97,19 @@ func (l *limiter) addStatus(status *wire.NodeStatus) {
 	status.Gauges["transactions_granted_per_client"] = uint64(l.share)
 }
 
-// SetRoundTrips takes the lowest round trip so far to the farthest peer, and the recent lowest. A rise of the latter counts
+// SetRoundTrips takes the round trip without load to the farthest peer, and the recent lowest. A rise of the latter counts
 // as distance only at a low demand, because load raises it too.
-func (s *Scheduler) SetRoundTrips(lowest, recent time.Duration) {
+func (s *Scheduler) SetRoundTrips(unloaded, recent time.Duration) {
 	l := &s.limiter
 	if l.lastDemand > highDemand {
 		recent = min(recent, l.roundTrip)
 	}
-	l.roundTrip = max(lowest, recent)
+	l.roundTrip = max(unloaded, recent)
+}
+
+// IsUnloaded reports whether the clients run too few transactions to cause queues, and no earlier queue may be left.
+func (s *Scheduler) IsUnloaded() bool {
+	return s.limiter.lastDemand <= highDemand && !s.limiter.isSaturated
 }
 
 // CountInput reports that a batch has arrived.

@@ -13,25 +13,39 @@ import (
 func TestDistantServersRefuseNoSteadyLoadOfViews(t *testing.T) {
 	t.Parallel()
 	const latency = 100 * time.Millisecond
-	t.Run("from the start", func(t *testing.T) { checkDistantViews(t, latency, 0) })
-	t.Run("after a change of routes", func(t *testing.T) { checkDistantViews(t, time.Millisecond, latency) })
+	t.Run("from the start", func(t *testing.T) { checkDistantViews(t, latency, 0, 0) })
+	t.Run("after a change of routes", func(t *testing.T) { checkDistantViews(t, time.Millisecond, latency, 0) })
+	for _, earlierViewCount := range []int{350, 450, 550} {
+		t.Run(fmt.Sprint("with a change of routes after ", earlierViewCount, " views"), func(t *testing.T) {
+			checkDistantViews(t, time.Millisecond, latency, earlierViewCount)
+		})
+	}
 }
 
-func checkDistantViews(t *testing.T, initialLatency, addedLatency time.Duration) {
+// checkDistantViews adds addedLatency after earlierViewCount views or, if that is 0, long before the first.
+func checkDistantViews(t *testing.T, initialLatency, addedLatency time.Duration, earlierViewCount int) {
 	const viewCount, viewInterval, timeout = 3000, 2 * time.Millisecond, 5 * time.Second
 	s := newQuietSimulation(1, nil, 16)
 	s.config.networkLatency, s.config.sendsDeadlines = initialLatency, true
 	defer s.stopTasks()
 	s.startCluster()
-	for from := range s.links {
-		for to := range s.links[from] {
-			s.links[from][to].extraLatency = addedLatency
+	addLatency := func() {
+		for from := range s.links {
+			for to := range s.links[from] {
+				s.links[from][to].extraLatency = addedLatency
+			}
 		}
+	}
+	if earlierViewCount == 0 {
+		addLatency()
 	}
 	s.runFor(timeout)
 	viewer, completedCount := s.addClient(0), 0
 	var firstError error
 	for index := range viewCount {
+		if index == earlierViewCount {
+			addLatency()
+		}
 		s.startTask(func(task *task) {
 			task.deadline = s.now + timeout
 			err := viewer.engine.Run(task, txn.Options{ReadOnly: true}, func(tx *txn.Tx) error {
