@@ -10,10 +10,11 @@ const unstatedLimit = 1024;
 export const maxLimit = 3072;
 const sequenceModulus = 1 << 14;
 const limitLifetimeMs = 25;
-const silenceTimeoutMs = 100;
+const pollMs = 50;
+const silenceTimeoutMs = 2 * pollMs;
 const stallMs = 250;
 const settlingMs = 1000;
-/** For this long after a saturation, silence raises the limit only to initialLimit, and leases may be extended. */
+/** For this long after a saturation, the silence of slow servers raises the limit only to initialLimit, and the duration of a lease depends on the responses. */
 const recoveryDurationMs = 10_000;
 const latenciesPerLease = 4;
 const maxLeaseMs = 10_000;
@@ -101,6 +102,11 @@ export class Admission {
   #requestCount = 0;
   /** Of the requests that were served. A lost shard serves none. */
   #meanLatencyMs = 0;
+  /** Of the last served request, unless a request has been lost since. */
+  #lastSentAtMs: number | undefined;
+  /** The requests that were served since #checkedAtMs. */
+  #servedCount = 0;
+  #checkedAtMs = 0;
 
   /** Servers regulate the rate of background transactions, and grant them no limit. */
   constructor(readonly isBackground: boolean) {}
@@ -166,9 +172,17 @@ export class Admission {
   /** Returns the response of call, which has just been sent, and records what the duration of a lease depends on. */
   async measureCall(call: Promise<Response>): Promise<Response> {
     const sentAtMs = performance.now();
-    const response = await this.countRequest(call);
-    const sampleCount = Math.max(this.#leases.size, latencySampleCount);
-    if (!response.failure) this.#meanLatencyMs += (performance.now() - sentAtMs - this.#meanLatencyMs) / sampleCount;
+    let response: Response;
+    try {
+      response = await this.countRequest(call);
+    } catch (error) {
+      this.#lastSentAtMs = undefined; // the next session server may be much slower
+      throw error;
+    }
+    if (response.failure) return response;
+    this.#meanLatencyMs += (performance.now() - sentAtMs - this.#meanLatencyMs) / Math.max(this.#leases.size, latencySampleCount);
+    this.#lastSentAtMs = sentAtMs;
+    this.#servedCount++;
     return response;
   }
 
@@ -229,7 +243,21 @@ export class Admission {
     }
   }
 
+  /** Ends the leases that began before the last served request was sent, if most slots have had no response within the mean latency. */
+  #expireOvertakenLeases(nowMs: number): void {
+    if (nowMs - this.#checkedAtMs < Math.max(silenceTimeoutMs, this.#meanLatencyMs)) return;
+    const overtakenAtMs = Math.min(this.#lastSentAtMs ?? 0, this.#checkedAtMs);
+    const servedCount = this.#servedCount;
+    [this.#checkedAtMs, this.#servedCount] = [nowMs, 0];
+    if (2 * servedCount >= this.#leases.size || this.#leases.size < latencySampleCount) return;
+    for (const [slot, startMs] of this.#leases) {
+      if (startMs >= overtakenAtMs) return;
+      this.#leases.delete(slot);
+    }
+  }
+
   #admitQueued(nowMs: number): void {
+    if (this.#queue.size > 0 && this.#meanLatencyMs <= stallMs && this.#wasRecentlySaturated(nowMs)) this.#expireOvertakenLeases(nowMs);
     this.#expireLeases(nowMs);
     for (const waiter of this.#queue) {
       if (this.#leases.size >= this.#limit) return;
@@ -261,8 +289,9 @@ export class Admission {
   #raiseLimitIfSilent(nowMs: number): void {
     const silenceMs = Math.min(nowMs - this.#limitSetAtMs, this.#getOldestWaitMs(nowMs));
     if (silenceMs < silenceTimeoutMs || nowMs < this.#saturatedUntilMs) return;
-    // The silence is not the servers' if most of the running transactions have no request.
-    const isRecovering = this.#wasRecentlySaturated(nowMs) && 2 * this.#requestCount >= this.#leases.size;
+    // The servers are not slow if they were prompt until the silence, or if most of the running transactions have no request.
+    const wasServedPromptly = this.#lastSentAtMs !== undefined && this.#meanLatencyMs < pollMs;
+    const isRecovering = this.#wasRecentlySaturated(nowMs) && !wasServedPromptly && 2 * this.#requestCount >= this.#leases.size;
     this.#setLimit(nowMs, Math.min((this.#limit * 3) >> 1, isRecovering ? Math.max(this.#limit, initialLimit) : maxLimit));
   }
 }

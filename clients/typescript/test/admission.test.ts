@@ -4,7 +4,7 @@ import { create } from "@bufbuild/protobuf";
 import { Admission, type Slot } from "../dist/admission.js";
 import { Deadline } from "../dist/deadline.js";
 import { checkMaxQueueDelay, chooseMaxQueueDelayMs } from "../dist/queuedelay.js";
-import { ResponseSchema } from "../dist/wire.js";
+import { type Response, ResponseSchema } from "../dist/wire.js";
 
 const deadline = new Deadline(Infinity);
 
@@ -105,11 +105,12 @@ test("fewer transactions run than a server accepts requests, whatever it grants"
   assert.ok(runningCount > 2048 && runningCount < 4096, `${runningCount} transactions ran at once`);
 });
 
-/** Returns how many of 1,000 transactions start in 4 s without a response, after a saturation. */
-async function countStartsInSilence(context: TestContext, sendsRequests: boolean): Promise<number> {
+/** Returns how many of 1,000 transactions start in 4 s without a response, after a saturation and earlierCalls. */
+async function countStartsInSilence(context: TestContext, sendsRequests: boolean, earlierCalls: (() => Promise<Response>)[] = []): Promise<number> {
   let nowMs = 0;
   context.mock.method(performance, "now", () => nowMs);
   const admission = new Admission(false);
+  for (const call of earlierCalls) await admission.measureCall(call()).catch(() => {});
   admission.obeyLimit(create(ResponseSchema, { transactionLimit: 2, isSaturated: true }), 0);
   const wakers: (() => void)[] = [];
   const manualDeadline = { getTimeoutMs: () => 0, sleep: () => new Promise<void>((resolve) => wakers.push(resolve)) } as unknown as Deadline;
@@ -130,6 +131,30 @@ async function countStartsInSilence(context: TestContext, sendsRequests: boolean
 test("silence after a saturation does not start the whole backlog", async (context) => {
   const startCount = await countStartsInSilence(context, true);
   assert.ok(startCount >= 64 && startCount <= 4 * 64, `${startCount} transactions started in 4 s, expected 64 per second at most`);
+});
+
+test("the stall of a prompt server starts the backlog, unless its connection is lost", async (context) => {
+  const serveCall = () => Promise.resolve(create(ResponseSchema));
+  assert.equal(await countStartsInSilence(context, true, [serveCall]), 1000);
+  assert.ok((await countStartsInSilence(context, true, [serveCall, () => Promise.reject(new Error("lost"))])) <= 4 * 64);
+});
+
+test("after a saturation, slots without responses expire early if a later request was served", async (context) => {
+  let nowMs = 0;
+  context.mock.method(performance, "now", () => nowMs);
+  const admission = new Admission(false);
+  const response = create(ResponseSchema, { transactionLimit: 16, isSaturated: true });
+  admission.obeyLimit(response, 0);
+  const endlessDeadline = { getTimeoutMs: () => 0, sleep: (_: number, setWake: (wake: () => void) => void) => new Promise<void>(setWake) };
+  let startCount = 0;
+  for (let count = 0; count < 100; count++) void admission.admit(endlessDeadline as unknown as Deadline, undefined).then(() => startCount++);
+  nowMs = 10;
+  await admission.measureCall(Promise.resolve(response));
+  for (; nowMs < 900; nowMs += 100) {
+    admission.obeyLimit(response, 0);
+    await new Promise(setImmediate);
+  }
+  assert.equal(startCount, 32);
 });
 
 test("a burst of slow functions starts after a saturation", async (context) => {

@@ -21,7 +21,8 @@ const (
 	firstLimit = 16
 	// The limit rises if no server has granted one for silenceTimeout.
 	silenceTimeout = 2 * timeouts.Poll
-	// For recoveryDuration after a saturation, it rises only to workcost.InitialLimit like that, and leases may be extended.
+	// For recoveryDuration after a saturation, the silence of slow servers raises it only to workcost.InitialLimit, and the
+	// duration of a lease depends on the responses.
 	recoveryDuration      = 2 * timeouts.Backstop
 	maxQueuedTransactions = 1 << 16
 	// Past a burst of refusalBurstCount, refusals return refusalInterval apart. Workers that retry at once would otherwise
@@ -220,7 +221,7 @@ func (a *admission) waitInQueueLocked(ctx context.Context, runtime Runtime, now,
 
 // raiseLimitIfSilentLocked lets more transactions start if no response has come, because the running ones wait for a
 // failover or for each other. Saturated servers may just be slow, and the backlog of an overload would keep them silent.
-// The silence is not theirs if most of the running transactions have no request.
+// They are not slow if they were prompt until the silence, or if most of the running transactions have no request.
 func (a *admission) raiseLimitIfSilentLocked(now time.Duration) {
 	oldest := a.queue.Front()
 	if oldest == nil || now < a.saturatedUntil {
@@ -228,7 +229,7 @@ func (a *admission) raiseLimitIfSilentLocked(now time.Duration) {
 	}
 	if now-max(time.Duration(a.limitSetAt.Load()), oldest.Value.(*admissionWaiter).arrivedAt) >= silenceTimeout {
 		limit, maxLimit := a.limit.Load(), int64(maxQueuedTransactions)
-		if a.wasRecentlySaturatedLocked(now) && 2*a.slots.requestCount.Load() >= a.slots.count.Load() {
+		if a.wasRecentlySaturatedLocked(now) && !a.slots.wasServedPromptly() && 2*a.slots.requestCount.Load() >= a.slots.count.Load() {
 			maxLimit = max(limit, workcost.InitialLimit)
 		}
 		a.setLimitLocked(now, min(limit*3/2, maxLimit))
@@ -248,7 +249,11 @@ func (a *admission) getOverloadLatencyLocked(now time.Duration) time.Duration {
 }
 
 func (a *admission) admitQueuedLocked(now time.Duration) {
-	a.slots.expire(now, a.getOverloadLatencyLocked(now))
+	overloadLatency := a.getOverloadLatencyLocked(now)
+	if a.queue.Len() > 0 && overloadLatency == 0 && a.wasRecentlySaturatedLocked(now) { // without a saturation, silence raises the limit
+		a.slots.expireOvertaken(now)
+	}
+	a.slots.expire(now, overloadLatency)
 	for a.queue.Len() > 0 && a.slots.count.Load() < a.limit.Load() {
 		waiter := a.queue.Remove(a.queue.Front()).(*admissionWaiter)
 		a.startCount++

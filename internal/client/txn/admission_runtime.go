@@ -39,13 +39,15 @@ func (r *admissionRuntime) Call(
 	r.describeRequest(request)
 	sentAt := r.GetMonotonicTime()
 	if response, sent, err = r.Runtime.Call(ctx, request, options); err == nil && response.Failure == nil {
-		r.admission.slots.recordLatency(r.GetMonotonicTime() - sentAt)
+		r.admission.slots.recordServedRequest(sentAt, r.GetMonotonicTime())
 	}
 	switch {
 	case err == nil && options.Ticket != nil:
 		r.observeResponse(options.Ticket.server, response, request.MaxQueueDelayMs)
 	case err == nil:
 		r.observeResponse(Destination{}, response, request.MaxQueueDelayMs)
+	case errors.Is(err, ErrConnectionLost) && (options.Ticket == nil || !options.Ticket.server.IsDirect):
+		r.admission.slots.lastSentAt.Store(0) // the next session server may be much slower
 	case errors.Is(err, ErrWindowFull):
 		r.sequence.Add(math.MaxUint32) // the servers would count the request as one to another server
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/base/workcost"
 )
 
@@ -45,6 +46,34 @@ func TestSilenceStartsTheWholeBacklogOnlyWithoutARecentSaturation(t *testing.T) 
 			time.Sleep(silence)
 			if count := startCount.Load(); count < expectedRange[0] || count > expectedRange[1] {
 				t.Errorf("with %+v, %d transactions started in %v, expected %d to %d", s, count, silence, expectedRange[0], expectedRange[1])
+			}
+		})
+	}
+}
+
+type lostServer struct{ Runtime }
+
+func (lostServer) Call(context.Context, *wire.Request, CallOptions) (*wire.Response, bool, error) {
+	return nil, true, ErrConnectionLost
+}
+
+func TestOnlyAFastServerThatIsStillConnectedCountsAsPrompt(t *testing.T) {
+	type scenario struct {
+		latency time.Duration
+		isLost  bool
+	}
+	for s, expected := range map[scenario]bool{{timeouts.Tick, false}: true, {timeouts.Tick, true}: false, {timeouts.Stall, false}: false} {
+		runModel(t, func(t *testing.T, c *modelCluster) {
+			time.Sleep(timeouts.Tick)
+			c.client.Runtime = &slowServer{Runtime: c, latency: s.latency, isSaturated: true}
+			for range latencySampleCount {
+				c.sendRequest()
+			}
+			if c.client.Runtime = (lostServer{c}); s.isLost {
+				c.sendRequest()
+			}
+			if actual := c.admission.slots.wasServedPromptly(); actual != expected {
+				t.Errorf("with %+v, wasServedPromptly returns %t, expected %t", s, actual, expected)
 			}
 		})
 	}

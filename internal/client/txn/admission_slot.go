@@ -29,6 +29,10 @@ type slotLeases struct {
 	count        atomic.Int64 // of the held slots
 	requestCount atomic.Int64 // in progress, or waiting for a connection
 	meanLatency  atomic.Int64 // a time.Duration
+	servedCount  atomic.Int64 // of the requests since checkedAt
+	lastSentAt   atomic.Int64 // of the last served request, or 0 if the session server has been lost since
+
+	checkedAt time.Duration // by expireOvertaken
 
 	// expiries[index] is that of slot baseID+index+1, or 0 once it is released. Those before oldestIndex are all 0.
 	expiries    []time.Duration
@@ -50,10 +54,33 @@ func (l *slotLeases) release(slot slotID) {
 	}
 }
 
-// recordLatency follows a request that was served. A lost shard serves none. A concurrent call may overwrite the sample.
-func (l *slotLeases) recordLatency(latency time.Duration) {
+// recordServedRequest follows a successful response. A lost shard gives none. A concurrent call may overwrite the sample.
+func (l *slotLeases) recordServedRequest(sentAt, now time.Duration) {
 	mean := l.meanLatency.Load()
-	l.meanLatency.Store(mean + (int64(latency)-mean)/max(l.count.Load(), latencySampleCount))
+	l.meanLatency.Store(mean + (int64(now-sentAt)-mean)/max(l.count.Load(), latencySampleCount))
+	l.servedCount.Add(1)
+	l.lastSentAt.Store(int64(sentAt))
+}
+
+// expireOvertaken ends the leases that began before the last served request was sent, if most slots have had no response
+// within the mean latency. A queue in a server would have served them first. Among few slots, that order may be chance.
+func (l *slotLeases) expireOvertaken(now time.Duration) {
+	if now-l.checkedAt < max(silenceTimeout, time.Duration(l.meanLatency.Load())) {
+		return
+	}
+	overtakenAt := min(time.Duration(l.lastSentAt.Load()), l.checkedAt)
+	l.checkedAt = now
+	if slotCount := l.count.Load(); 2*l.servedCount.Swap(0) >= slotCount || slotCount < latencySampleCount {
+		return
+	}
+	for ; l.oldestIndex < len(l.expiries) && l.expiries[l.oldestIndex] < overtakenAt+timeouts.Settling; l.oldestIndex++ {
+		l.release(l.baseID + slotID(l.oldestIndex) + 1)
+	}
+}
+
+// wasServedPromptly reports whether the latency is known, and that of healthy servers.
+func (l *slotLeases) wasServedPromptly() bool {
+	return l.lastSentAt.Load() != 0 && time.Duration(l.meanLatency.Load()) < timeouts.Poll
 }
 
 // expire takes the result of admission.getOverloadLatencyLocked.

@@ -102,6 +102,24 @@ func TestSlotsOfSlowFunctionsExpireAlthoughASaturatedServerIsSlow(t *testing.T) 
 	}
 }
 
+func TestOnlyOvertakenSlotsWithoutResponsesExpireEarly(t *testing.T) {
+	const sentAt = timeouts.Tick
+	for servedCount, expectedCount := range map[int]int64{0: 2 * slowServerLimit, 1: slowServerLimit, slowServerLimit: 2 * slowServerLimit} {
+		leases := slotLeases{checkedAt: 2 * sentAt}
+		for _, startedAt := range []time.Duration{0, sentAt} {
+			for range slowServerLimit {
+				leases.acquire(startedAt)
+			}
+		}
+		for range servedCount {
+			leases.recordServedRequest(sentAt, 3*sentAt)
+		}
+		if leases.expireOvertaken(2*sentAt + silenceTimeout); leases.count.Load() != expectedCount {
+			t.Errorf("after %d responses %d slots are held, expected %d", servedCount, leases.count.Load(), expectedCount)
+		}
+	}
+}
+
 func TestLimitDoublesOncePerLatencyAfterASaturation(t *testing.T) {
 	const highLimit, latency = 1000, timeouts.Settling
 	for isSaturated, expectedLimit := range map[bool]int64{false: highLimit, true: 4 * slowServerLimit} {
