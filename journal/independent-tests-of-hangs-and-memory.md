@@ -27,8 +27,8 @@ No tester saw a lost commit or a leak.
 | Status | A split was reported after a power cut. | [Fixed](status-misjudged-outages.md) |
 | Memory | Slow clients blocked healthy ones, in four ways. | [Fixed](slow-clients-blocked-others.md), except for about 20 slow readers at 256 MiB |
 | Memory | Mixed large loads reached 1.3 times 256 MiB, and 1.6 times with scans of 50 MB and aborts. 68fca399 reached 1.7 times without those. | Open. `TestSharesOfLargeLoadsFitInTheMemoryTogether` adds up the shares, and runs no load. |
-| Admission | Idle distant servers refused views, and a burst failed after a saturation. | [Fixed](view-outlasts-the-outage-limit.md), except while a round trip rises |
-| Admission | After a saturation, a stall of 1.7 s and the loss of a shard, 0 to 205 of 1,100 healthy updates were refused, against 0 to 74. The likely cause is that the stall raises the mean latency, which slows the limit's growth. | Open, without a test |
+| Admission | Idle distant servers refused views, and a burst failed after a saturation. | [Fixed](view-outlasts-the-outage-limit.md), except if a round trip rises at a high demand |
+| Admission | After a saturation, a stall of 1.7 s and the loss of a shard, 0 to 205 of 1,100 healthy updates were refused, against 0 to 74. | [Fixed](view-outlasts-the-outage-limit.md#a-stall-after-a-saturation) |
 
 No tester tried the second fix of the import, which passes the first one's scripts, or the changes to `status` and stalled disks that followed their test.
 

@@ -85,13 +85,55 @@ With one peer over 62 ms away, latency signals congestion later, also for reques
 The first fix took the lowest round trip so far. After a change of routes, 82% of the views were then still refused; now none is.
 With the smoothed round trip instead of a recent minimum, the case above failed in two of four runs. Starved peers might have seemed distant, but the minimum did no better.
 
+## A stall after a saturation
+
+A model-run test found this third regression. Workers saturate eight servers, all servers pause for 1.7 s, and three stay down. The client then refused up to a third of 1,100 updates on a healthy shard.
+
+**Cause.** The cap on silence kept the backlog in the client during the stall. When the backlog reached the transactions for the lost shard, those took all slots, and kept them for their whole leases while the servers were idle.
+**Wrong guess:** the stall raises the mean latency, and so extends the leases. A trace showed a mean of under 120 ms at that time.
+
+| client | refused, on four busy cores | refused in the simulator, stalls of 0.7, 1.5 and 1.7 s |
+|---|---|---|
+| 68fca399 | 37, 29, 120, 36, 0, 134, 52 | |
+| No change | 206, 168, 32, 381, 271, 30 | 63, 41, 86 |
+| Silence starts as many as the servers had served in 250 ms. | 47, 456, 364, 388 | 63, 141, 140 |
+| A: a slot expires once a later request has been served, and most slots have had no response for four mean latencies. | 356, 472, 92, 46 | 0, 45, 62 |
+| B: the cap does not apply if the mean latency was under 50 ms, and the session server is still connected. | 61, 84, 0, 161 | |
+| A and B | 130, 17, 51, 26 | two of three failed, with 90 and 140 |
+| A with one mean latency, from 100 to 250 ms, and B. Chosen. | 23, 25, 0, 101, 30, 173 | 0, 0, 0 |
+
+The first four runs of the last row, like the rows above it, lacked the minimum of 16 slots. What remains is about what 68fca399 refused.
+With functions of 3 s instead of a lost shard, 426 were refused before and 35 after. A loss during the saturation, without a stall, did not change: 133 and 140.
+
+**Cost.** After a stall of fast servers the whole backlog starts again, as on 68fca399. A short stall lets a saturated client exceed its limit once, by the overtaken slots.
+A needs 16 slots: without that minimum, the simulator's small clients had 147 late refusals instead of 94 at the start of an overload.
+
+## A round trip that rises under a steady load
+
+The distance followed a longer round trip by an eighth per ping, and only at a low demand. But the longer route itself raises the demand within 100 ms.
+A ping that an unsaturated server sent at a low demand has waited behind no load, so its round trip now counts at once. Later pings can only lower it. A saturated server's does not count, because queues outlast the demand.
+
+In the simulator, five of six changes of routes refused 317 to 1,336 of 3,000 views, and now none does. Real servers refused 7,300, 0 and 0 of 18,000 before, and none in three runs after, of which two lacked the condition of no saturation.
+**Cost.** If a peer stalls during such a ping, latency signals congestion later until the next ping, about 250 ms.
+
+## No limit for every wait
+
+The slowest failures of the first case were traced again. Each began with a read that a server's queue held for 5 to 5.7 s, without a failure or a wait for a leader. An outage of 4 to 5 s followed.
+
+| option | result |
+|---|---|
+| Count the earlier slow requests once an outage begins. | Rejected from the traces: in two of three kinds of failure, the first failed request already ended after 9.7 s. |
+| Count every request, and end it in the client at the limit. | Rejected: it ends views that succeed. In four runs of 90,000 views, 18 to 39,942 succeeded after running for over 4 s, while 0 to 2,267 failed after 8 s. |
+
+With the two fixes above, the case failed in 3 of 8 runs, against 5 of 11 without them.
+
 ## Open
 
-- The limit of 4 s excludes the waits in a server's queue, which admission bounds only by feedback. On overcommitted cores the case still fails in about a third of the runs, after 8 to 11 s.
+- The limit of 4 s excludes the waits in a server's queue, which admission bounds only by feedback. On overcommitted cores the case still fails in about half of the runs, after 8 to 11 s, and once after 21 s.
   A saturated server can grant thousands while its responses take seconds; why was not isolated. It does not see the time that requests spend in its sockets.
 - A client learns the latency from responses, so slots still expire after 1 s until the first slow ones arrive. Those of [a server's window](slow-server-limits-all-transactions.md) always do.
   `TestClientKeepsTheLimitOfASaturatedServerThatSuddenlySlowsDown` is expected to fail.
-- A round trip that rises under load counts as congestion until the grants have fallen. After a rise to 200 ms, 836 of 18,000 views were refused; none was before views counted as congestion.
+- A round trip that rises while a server already has over 64 transactions counts as congestion until the grants have fallen. Until then it looks like a full link.
   `TestRoundTripThatRisesUnderLoadIsNoCongestion` is expected to fail. The change stays, because the old bug was worse: 82,658 of 90,000 views failed in one run on starved servers.
 - A request that is lost with its connection counts as an outage for its whole duration, also if it was only queued.
 - Scans, queries and commits neither report nor limit their waits for leaders in this way.
@@ -103,3 +145,4 @@ With the smoothed round trip instead of a recent minimum, the case above failed 
 "silence after a saturation does not start the whole backlog".
 `admission_slot_test.go` and TypeScript's `admission.test.ts` cover the leases and the doubling. The regressions have `TestDistantServersRefuseNoSteadyLoadOfViews` in the simulator,
 `TestRoundTripsBetweenDistantServersAreNoCongestion`, and the test of silence.
+The stall has `TestStallAfterASaturationCausesNoRefusalOnAHealthyShard` in the simulator, and the rising round trip `TestOnlyAPingThatLeftBeforeTheLoadRaisesTheUnloadedRoundTrip` and three cases of the test of distant servers.
