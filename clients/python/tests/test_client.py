@@ -172,6 +172,28 @@ class ClientTest(unittest.TestCase):
         with contextlib.closing(self.client.watch(query={"index": "weights"}, sum="kg")) as frames:
             self.assertEqual(next(frames).totals, totals[-1])
 
+    def view_sums_beside_writes(self, index, written_depot):
+        """Sum depots 0 and 1, while each run meets one write to written_depot."""
+        self.client.send_request("createindex", {"name": index, "prefix": self.key + "/", "fields": ["depot", "kg"]})
+        run_count = 0
+
+        def sum_depots(tx):
+            nonlocal run_count
+            run_count += 1
+            self.assertLess(run_count, 6, "the view starves")
+            first = tx.sum("kg", index=index, equal=[0])
+            self.put_json(self.key + "/shipment", {"depot": written_depot, "kg": run_count})
+            return first, tx.sum("kg", index=index, equal=[1])
+
+        self.client.view(sum_depots)
+
+    def test_view_of_idle_sums_finishes(self):
+        self.view_sums_beside_writes("idle_depots", 2)
+
+    @unittest.expectedFailure  # see the README's known issues; test_view_of_idle_sums_finishes is the control
+    def test_view_of_busy_sums_finishes(self):
+        self.view_sums_beside_writes("busy_depots", 0)
+
     def test_partitioned_consumer_gets_annotations(self):
         self.client.send_request("consumers/create", {"name": "partitioned", "prefixes": [self.key], "partitions": 2})
         keys = {f"{self.key}/{index}" for index in range(40)}

@@ -2,12 +2,14 @@ package standby
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/changeset"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/metadata"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // startSeeder returns a replicator of a new pairing.
@@ -64,4 +66,33 @@ func TestInterruptedSeedingKeepsTheMetadata(t *testing.T) {
 	_, err := seeder.seedStandby(t.Context(), seeder.store.newApplier())
 	requireNoError(t, err)
 	expectEntity("north")
+}
+
+// The first run stops after it has copied every object, and before it has stored the cursor.
+func TestInterruptedSeedingDoesNotCopyItsObjectsAgain(t *testing.T) {
+	const objectCount = 200
+	north, south := startCluster(t), startCluster(t)
+	requireNoError(t, north.runTransaction(t.Context(), func(tx *txn.Tx) (err error) {
+		for index := range objectCount {
+			err = errors.Join(err, tx.Put(fmt.Sprint("truck/", index), nil))
+		}
+		return err
+	}))
+	checkSeeding := func(isInterrupted bool) error {
+		seeder, copiedCount := startSeeder(t, north, south), uint64(0)
+		if isInterrupted {
+			requireNoError(t, seeder.deleteObjects(t.Context(), seeder.store.newApplier(), changeset.NewSet()))
+			_, err := seeder.copyObjects(t.Context(), seeder.store.newApplier(), changeset.NewSet())
+			requireNoError(t, err)
+			copiedCount = seeder.progress.get().SeededObjectCount
+		}
+		_, err := seeder.seedStandby(t.Context(), seeder.store.newApplier())
+		requireNoError(t, err)
+		if copiedCount += seeder.progress.get().SeededObjectCount; copiedCount < objectCount || copiedCount > objectCount*3/2 {
+			return fmt.Errorf("%d objects were copied, expected about %d", copiedCount, objectCount)
+		}
+		return nil
+	}
+	requireNoError(t, checkSeeding(false))
+	knownbug.ExpectFailure(t, checkSeeding(true))
 }

@@ -99,3 +99,38 @@ func TestResponseReportsTheWaitForALeaderButNotItsServiceTime(t *testing.T) {
 		t.Errorf("got the failure %v and LeaderWaitMs %d, expected none and %d", response.Failure, response.LeaderWaitMs, electionTime.Milliseconds())
 	}
 }
+
+// Another shard stays without a leader, and that of delayedKey elects one.
+func TestRequestsForALostShardDoNotUseUpTheWaitsOfAnother(t *testing.T) {
+	const maxParkedCount, electionTime = 4, 200 * time.Millisecond
+	checkRead := func(waitingCount int) error {
+		const otherKey = "other"
+		leaders := startReadLeaders(nil)
+		shard, otherShard := keyspace.FindShard(delayedKey, readShardCount), keyspace.FindShard(otherKey, readShardCount)
+		routes := leaders.frontend.routes
+		routes.MaxParkedCount, routes.MaxParkedBytes = maxParkedCount, 1<<20
+		routes.HandleNotLeader(1, shard)
+		routes.HandleNotLeader(1, otherShard)
+		for index := range waitingCount {
+			request := &wire.Request{Id: uint64(1 + index), Operation: &wire.Request_Read{Read: &wire.ReadRequest{Keys: []string{otherKey}}}}
+			leaders.frontend.HandleRequests(1, wire.NewRequestFrame(&wire.RequestBatch{Requests: []*wire.Request{request}}))
+		}
+		if routes.CountParked() != waitingCount || shard == otherShard {
+			t.Fatalf("%d requests wait for shard %d, expected %d and a shard other than %d", routes.CountParked(), otherShard, waitingCount, shard)
+		}
+		response, _ := leaders.readWithDelay(t, new(wire.Request), func(elapsed time.Duration) bool {
+			if elapsed == electionTime {
+				routes.HandleRoute(1, &wire.Route{Shard: shard, Leader: 1, Round: 2})
+			}
+			return len(leaders.queued) > 0
+		})
+		if response.Failure != nil {
+			return fmt.Errorf("beside %d requests for another shard, the read got the failure %v", waitingCount, response.Failure)
+		}
+		return nil
+	}
+	if err := checkRead(1); err != nil {
+		t.Fatalf("the control failed: %v", err)
+	}
+	knownbug.ExpectFailure(t, checkRead(maxParkedCount))
+}

@@ -1,10 +1,13 @@
 package node
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/storage"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 func TestLogBetweenCheckpointsGrowsWithTheChangesUpToALimit(t *testing.T) {
@@ -73,4 +76,31 @@ func TestCheckpointDoesNotPauseWhileItsChangesFillTheCache(t *testing.T) {
 			t.Errorf("%d permille are scheduled with a limit of %d bytes; expected a full cache: %t", permille, limitBytes, isFull)
 		}
 	}
+}
+
+// The figures are those of journal/replay-time.md. The control has a quarter of the rate.
+func TestCheckpointIsDueBeforeAReplayWouldTakeFiveSeconds(t *testing.T) {
+	const memoryBytes, dirtyBytes, maxReplayTime = 3 << 30, 1 << 20, 5 * time.Second
+	const loggedBytesPerSecond, replayedBytesPerSecond = 772_000_000 / 55, 772_000_000 / 11
+	checkReplayTime := func(bytesPerSecond int) error {
+		s := newTestServer(t)
+		s.node.Bootstrap()
+		s.completeWrites()
+		n := s.node
+		n.limits = DefaultLimits(memoryBytes)
+		n.cache.SetLimitBytes(n.limits.CacheBytes)
+		n.replicas[0].shard.GetPartition().Put(storage.Bodies, "key", make([]byte, dirtyBytes))
+		loggedBytes := 0
+		for ; n.computeDueFraction() <= 1; loggedBytes += bytesPerSecond {
+			n.checkpointedBytes, n.checkpointedAt = n.checkpointedBytes-bytesPerSecond, n.checkpointedAt-time.Second
+		}
+		if replayTime := time.Duration(loggedBytes) * time.Second / replayedBytesPerSecond; replayTime > maxReplayTime {
+			return fmt.Errorf("a checkpoint is due after %d bytes, whose replay takes %v, expected at most %v", loggedBytes, replayTime, maxReplayTime)
+		}
+		return nil
+	}
+	if err := checkReplayTime(loggedBytesPerSecond / 4); err != nil {
+		t.Fatalf("the control failed: %v", err)
+	}
+	knownbug.ExpectFailure(t, checkReplayTime(loggedBytesPerSecond))
 }

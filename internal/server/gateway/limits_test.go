@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/net/auth"
 	"github.com/dalmoor-freight/qgraph/internal/net/transport"
 	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 var oneServer = devcluster.Config{ServerCount: 1, ShardCount: 4, FaultTolerance: devcluster.NoFaultTolerance}
@@ -85,4 +87,24 @@ func expectUnknownAuthority(t *testing.T, err error) {
 	if _, found := errors.AsType[x509.UnknownAuthorityError](err); !found {
 		t.Errorf("got %v, expected an unknown certificate authority", err)
 	}
+}
+
+// The scan could end its page early, and return a cursor.
+func TestScanFitsTheDefaultMessageLimitOfAGRPCClient(t *testing.T) {
+	const defaultLimitBytes = 4 << 20
+	user := caller{url: clustertest.Start(t, oneServer).GetURL(0)}
+	client := qgraphv1.NewGraphServiceClient(user.newHTTPClient(t, true), user.url, connect.WithGRPC(), connect.WithReadMaxBytes(defaultLimitBytes))
+	scanObjects := func(prefix string, objectCount int) error {
+		for index := range objectCount {
+			put := fmt.Sprintf(`{"put": {"key": "%s%d", "value": %q}}`, prefix, index, strings.Repeat("x", 1_000_000))
+			user.expect(t, "/v1/commit", `{"operations": [`+put+`]}`, 200, "")
+		}
+		_, err := client.Scan(t.Context(), &qgraphv1.ScanRequest{Prefix: prefix})
+		if err != nil && !strings.Contains(err.Error(), "larger than configured max") {
+			t.Fatal(err)
+		}
+		return err
+	}
+	requireNoError(t, scanObjects("{few}", 3))
+	knownbug.ExpectFailure(t, scanObjects("{many}", 5))
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // newLiveIndexScenario is newIndexScenario on a quiet cluster with several shards.
@@ -181,4 +182,43 @@ func TestDropEndsALiveQueryBeforeItsEntriesAreDeleted(t *testing.T) {
 			return nil
 		})
 	}).run(t)
+}
+
+// Each commit adds an object to the traversal, and edits the one that was added three commits earlier.
+// In the control, the commit that adds an object also writes it.
+func TestLiveTraversalProgressesWhileItGainsIdleObjectsThatAreEdited(t *testing.T) {
+	t.Parallel()
+	const editDistance, duration, minFrameCount = 3, 2 * time.Second, 8
+	knownbug.ExpectFailure(t, checkAfterControl(t, func(isIdle bool) error {
+		s, keys := startShardedClusterWithCache(t, 64<<20, 8), listNumberedKeys("load/", 2000)
+		for chunk := range slices.Chunk(keys, 500) {
+			s.mustCommit(t, applyToKeys(chunk, func(tx *txn.Tx, key string) error { return tx.Put(key, nil) }))
+		}
+		frameCount, traversal := 0, &txn.Traversal{Roots: []string{"truck"}, Depth: 1}
+		getError := s.followLiveQuery(txn.WatchOptions{Traversal: traversal, Interval: time.Millisecond}, func(txn.Frame) { frameCount++ })
+		s.runFor(time.Second)
+		frameCount = 0
+		for index, end := 2*editDistance, s.now+duration; s.now < end; index++ {
+			err := s.runTransaction(nil, livenessTimeout, func(tx *txn.Tx) (err error) {
+				var refs []txn.Ref
+				for _, key := range keys[index-2*editDistance : index+1] {
+					refs = append(refs, txn.Ref{Label: "load", Key: key})
+				}
+				if !isIdle {
+					err = tx.Put(keys[index], []byte("added"))
+				}
+				return errors.Join(err, tx.Put("truck", nil, refs...), tx.Put(keys[index-editDistance], []byte("edited")))
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		if err := getError(); err != nil {
+			t.Fatal(err)
+		}
+		if t.Logf("isIdle=%t: %d frames", isIdle, frameCount); frameCount < minFrameCount {
+			return fmt.Errorf("the traversal got %d frames in %v, expected at least %d", frameCount, duration, minFrameCount)
+		}
+		return nil
+	}))
 }

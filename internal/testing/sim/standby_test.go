@@ -7,6 +7,7 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // giveLayout gives layout to one server, and waits until all have a layout that isExpected.
@@ -49,4 +50,25 @@ func TestPausedOrFencedClusterCommitsNothing(t *testing.T) {
 			func(l *wire.Layout) bool { return !l.RefusesWrites() })
 		s.expectCommit(nil, 3*time.Second, s.listShards()...)
 	}}.run(t)
+}
+
+// The command of a planned switch is killed after its pause, which should last 15 s at most. In the control, it resumes the writes.
+func TestPauseOfAnAbandonedSwitchEnds(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, checkAfterControl(t, func(isAbandoned bool) error {
+		c := startControlledCluster(5, 2, time.Hour)
+		defer c.stopTasks()
+		c.runLong(2 * time.Second)
+		changeRole := func(role *wire.ClusterRole) {
+			c.sendCommand(0, &wire.AdminRequest{ChangeClusterRole: &wire.ClusterRoleChange{Role: role}})
+			if c.runLong(2 * time.Second); c.layout.RefusesWrites() != role.IsPaused {
+				t.Fatalf("the cluster has the role %v, expected %v", c.layout.ClusterRole, role)
+			}
+		}
+		if changeRole(&wire.ClusterRole{RequestId: 1, IsPaused: true}); !isAbandoned {
+			changeRole(&wire.ClusterRole{RequestId: 2, ChangeCount: 1})
+		}
+		c.runLong(time.Minute)
+		return c.runTransaction(nil, hotTimeout, c.putValue("resumed", 0))
+	}))
 }
