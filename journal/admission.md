@@ -97,4 +97,4 @@ With a minimum of 32, none was. The worker now has [a limit of its own](call-adm
 
 ## Open
 
-- Requests that wait for a leader share one budget, not one per shard. Its excess is retried, not refused.
+- Requests that wait for a leader share one budget, not one per shard. Its excess is retried, not refused (`TestRequestsForALostShardDoNotUseUpTheWaitsOfAnother`, expected to fail).

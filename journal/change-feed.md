@@ -35,7 +35,8 @@ it then fetched and merged a page only to store its cursor each second, which it
 
 ## Known limits
 
-A shard without a quorum stalls the whole feed. One server leases the transactions of all consumers, and each reader's server merges all changes, also those that its prefixes exclude.
+A shard without a quorum stalls the whole feed, also a commit that depends on nothing in it (`TestFeedDeliversACommitWhileAnUnrelatedShardIsDown`, expected to fail).
+One server leases the transactions of all consumers, and each reader's server merges all changes, also those that its prefixes exclude.
 
 A read of many shards takes more from the first ones than the page needs. Limiting its time from the segment's average density gave no gain on a busy machine (200,000 objects: 8.9 s and 4.1 s of server CPU without it,
 13.4 s and 7.2 s with it, once each and after a restart), so it was dropped.

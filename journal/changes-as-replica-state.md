@@ -38,7 +38,7 @@ Three servers on three shared cores of a busy machine, 64 shards, 8 MiB of objec
 | First commit on all shards after a power cut that also emptied one disk | 3.0, 3.2, 3.7 | 5.0, 5.5, 5.0 |
 
 So a vote now waits for the copy, at about 210 MiB/s here. By extrapolation that is 80 s for the default 16 GiB, and more under load, because copies are background work. It is an outage only where a quorum
-needs an emptied server, as in the last row. Otherwise the shard tolerates one failure fewer for that long, which was already true of its changes. Uploading old changes to the archive would shorten it, and nothing here prevents that.
+needs an emptied server, as in the last row (`TestShardCommitsBeforeAnEmptiedServerHasCopiedItsChanges`, expected to fail). Otherwise the shard tolerates one failure fewer for that long, which was already true of its changes. Uploading old changes to the archive would shorten it, and nothing here prevents that.
 
 ## How changes expire
 

@@ -37,6 +37,7 @@ unchosen vote is its own decision, expansion at the commit, skipping a vote, and
 
 With fault tolerance 0 there are no deltas. One damaged base would otherwise make all later entries useless, and no replica could repair it.
 If all replicas of a shard lose a base that they still need, the shard is unavailable, where it used to serve its readable objects. That is beyond the fault bound.
+`TestShardServesIntactObjectsIfEveryReplicaHasLostTheBaseOfADelta` is expected to fail.
 
 ## What failed
 

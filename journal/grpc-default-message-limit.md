@@ -4,4 +4,4 @@
 - **Symptom.** Most gRPC clients accept messages of 4 MiB. A larger page, frame or transaction of the feed fails until the client raises its limit.
 - **Cause.** The server splits none of them.
 - **Options.** None was tried.
-- **Test.** None.
+- **Test.** `TestScanFitsTheDefaultMessageLimitOfAGRPCClient`, expected to fail.

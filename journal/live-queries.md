@@ -31,6 +31,7 @@ page is read, no valid cut exists. The fix is a history: after 200 ms of skipped
 their last 8 MiB of changes for 5 s. It is not always on, because it copies every write of the server.
 The simulator reproduces the stall without the history and none with it; the quiet machine was not available again.
 It still cannot rewind an object that was not written shortly before it joined, so a traversal that keeps gaining idle objects, each edited within about 20 ms, can stall.
+`TestLiveTraversalProgressesWhileItGainsIdleObjectsThatAreEdited` is expected to fail: it gets no frame in 2 s, and its control 31.
 
 ## Faults that the tests found
 

@@ -38,6 +38,7 @@ After the power cut, all 25 servers had 8 to 12 sessions within 10 s of being re
 ## What remains
 
 A shard with more than F degraded replicas still waits for one of them. With a fifth of the servers degraded at random, that is 6% of the shards. Only a move of replicas would help.
+`TestShardWithMoreThanFSlowReplicasRegainsItsLatency` is expected to fail.
 
 ## Tests
 

@@ -29,6 +29,7 @@ The reads also share their goroutines, the replay gets the whole cache, and a ch
 | after | 10.8 | 14.4 | 2,948 |
 
 All five were then ready within a second of the last replay. What remains is mostly applying the entries on one thread, so the time still grows with the rate. Replaying on all executors was not tried.
+`TestCheckpointIsDueBeforeAReplayWouldTakeFiveSeconds` is expected to fail. It runs the schedule of checkpoints with these rates, and times no replay.
 
 ## Memory
 

@@ -88,6 +88,7 @@ arrival includes the driver's lag, which was not measured apart.
   prolonged them. They no longer do. A closed loop that was once taken for a lasting overload is still refused until it shrinks.
 - In the gateway a refusal costs as much as a commit, and 5,000 connections that retried at once committed 24 to 91 a second. They now queue: 60,100/s, against 54,200 with 500
   (`go test ./internal/gateway -run XXX -bench Connections -benchtime 4x`). With `--memory 256MiB` they still commit a seventh, because their buffers keep the collector running.
+  One later run on four busy cores committed 40 a second, against 10,903 with 500 connections and 9,531 with 2 GiB. `TestHTTPConnectionsStayWithinAShareOfMemory` counts those buffers, and is expected to fail.
 
 ## Constants
 

@@ -25,6 +25,7 @@ The last two rows are from the simulator at the peak's rate (`-size-servers 120 
 | the most replicas, over the mean | 1.17 | 1.03 | 1.03 |
 
 Five servers with 16,384 shards first took 97 s to start: their elections delayed each other beyond their timeouts. A limit of 128 campaigns per tick shortened that, but did not end it.
+One later run on four busy cores took 58 s and 27,311 elections, against 1 s with 1,024 shards. `TestStartOfManyShardsNeedsAboutOneElectionEach` is expected to fail.
 
 The idle CPU and the memory could be lowered: most of the former is the ticks of leaders without work. The rest could not. A shard with few commits replicates each decision and each low watermark in messages of its own,
 a failover is one election per shard, and an untagged scan asks every shard. Every small cluster would pay for that, on the latency of its failovers most of all.

@@ -10,4 +10,5 @@
 - **A second fault** showed once the first was fixed: 3 of 32 concurrent views of 16 MB still failed on a busy machine. After one change of server, the whole duration of the repeated request counted
   towards the 4 s that a transaction waits for servers. Time in which large responses arrive no longer counts. That first [excused too much](view-outlasts-the-outage-limit.md#further-causes).
 - **Cost.** Up to 40 empty batches a second during an upload, and deferred reads run again. TLS shows progress only per record of 16 KiB, so below about 0.5 Mbit/s the Go client may still change servers.
+  At 0.16 Mbit/s, a read of 100 kB fails after 25 dials (`TestTLSRecordThatArrivesSlowlyIsNoSilence`, expected to fail).
 - **Tests.** `TestResponseThatArrivesSlowlyIsNoSilence`, `TestSlowResponseAroundAFailoverIsNoOutage`, `TestServerAnswersWhileAFrameIsArriving`, `TestReadsThatExceedTheOutputQueueAreDeferred`, `TestFrameTimeoutIsALowestRate`, `faults.test.ts` and `scripted.test.ts`.

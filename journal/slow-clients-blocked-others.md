@@ -70,6 +70,7 @@ A full output budget deferred every result of over 16 KiB. That is undone for a 
 
 ## Still open
 
+- Each slow HTTP or gRPC watcher holds its bytes for 1 s. Beside 20 that read 5 MB at 1 MiB/s, a fast watch of that size waits 7 s instead of 0.3 s: `TestManySlowWatchersDoNotDelayALargeWatch`.
 - About 20 slow readers [delay other large reads](#many-slow-readers-tried-and-undone) at 256 MiB.
 - Each slow client can hold one result, whatever their number: `TestFirstResultsOfSlowReadersStayWithinTheOutputBudget`.
 - Slow HTTP callers can exceed a small `--memory`: `TestSlowCallersStayWithinTheirShareOfMemory`. Beyond their 256 MiB, they block calls of their size class.

@@ -8,6 +8,6 @@
 
 **Fix.** An upload fails, and is repeated, if the store neither reads nor finishes for 30 minutes. A file of functions has 30 minutes in all.
 
-**Limit.** A write to a directory that blocks in the kernel cannot be cancelled.
+**Limit.** A write to a directory that blocks in the kernel cannot be cancelled. `TestBlockedWriteToADirectoryEndsWithItsContext` is expected to fail; a blocked copy replaces the mount.
 
 **Test.** `TestUploadOfAFullBackupFailsOnlyIfItStalls` in `internal/admin/archive`.

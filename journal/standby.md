@@ -83,6 +83,13 @@ A sealed standby that had missed its primary's later promotion completed the swi
 Such a promotion is now always an unplanned one. A first version also prepared the standby again, to expire its consumers. A second reader found that this could overwrite the metadata of a cluster
 that a concurrent promotion had opened, so a finished preparation stays.
 
+## Interruptions that are still open
+
+Both tests are expected to fail, and no fix was tried.
+
+- Only the command ends the pause of a switch. If it is killed, the primary refuses writes until it is repeated (`TestPauseOfAnAbandonedSwitchEnds`).
+- An interrupted seeding deletes and copies every object again (`TestInterruptedSeedingDoesNotCopyItsObjectsAgain`).
+
 ## Four faults that were known from the code
 
 Each now has a test that fails on the earlier code.

@@ -8,6 +8,6 @@ from 284 to 1,119 MiB before it timed out.
 **Fix.** Such a request keeps 1 MiB of contents, and only the headers of the other bodies. The same run then peaked at 342 MiB. A refusal names such an object as stale without a copy; a lock's grant loads the changed ones again.
 A limit on the bytes was rejected, because reading many large objects in one transaction is legal.
 
-Left: storage still reads each whole body, so a request that names more than a leader can read in 2 s is retried until its deadline. A write under an index needs the content that it replaces, and keeps it.
+Left: storage still reads each whole body, so a request that names more than a leader can read in 2 s is retried until its deadline (`TestValidationThatLoadsForOverTwoSecondsSucceeds`, expected to fail). A write under an index needs the content that it replaces, and keeps it.
 
 **Test.** `TestRequestThatNeedsOnlyHeadersKeepsBoundedContent`. The simulator's seeds were also run once with a budget of 0, so that every such load dropped its content.

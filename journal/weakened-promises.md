@@ -33,7 +33,7 @@ No fix was tried for the three bugs that are new in this list: the further 2 s, 
 | entry | verdict |
 |---|---|
 | Overload with long timeouts | **A bug, moved to the README.** No rule serves every growing pool and also refuses every overload early. But the brief demands only the second, and b69ded6 passed the test. |
-| A new replica copies its changes before it votes. | **A bug, moved to the README.** It is the cost of a fix for lost changes. [The journal](changes-as-replica-state.md#how-a-replica-gets-its-changes) rejects one way to vote first, and does not show that none is safe. It has no test. |
+| A new replica copies its changes before it votes. | **A bug, moved to the README.** It is the cost of a fix for lost changes. [The journal](changes-as-replica-state.md#how-a-replica-gets-its-changes) rejects one way to vote first, and does not show that none is safe. `TestShardCommitsBeforeAnEmptiedServerHasCopiedItsChanges` shows it. |
 | A paused worker loses its lease. | A limit. The cluster cannot tell a paused worker from a dead one, so it must give the batch to another or stop for ever. Only the target of the handler's effects can refuse a late one, by its cursor. The manual of 65449ab said so too. A worker that is still downloading after a failover is not paused, so that case was a bug, and is [fixed](slow-download-outlasts-the-lease.md#after-a-failover). |
 | An update of over 4 s fails on a busy object. | A limit. It can commit only if all other writers wait for that long, so [some bound is needed](updates-that-outlast-their-lease.md), and the error is explicit. |
 | [Package-level variables](package-level-counters.md), [`ModifyJSON`](modify-json-unread-values.md), [a `nest` in a browser](timer-of-a-failed-nest.md) | Each file shows that no exact rule exists. They give wrong results, so the README lists them too. |

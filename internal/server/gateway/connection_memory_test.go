@@ -57,5 +57,5 @@ func TestHTTPConnectionsStayWithinAShareOfMemory(t *testing.T) {
 		return nil
 	}
 	requireNoError(t, addConnections(100))
-	knownbug.ExpectFailure(t, addConnections(3900))
+	knownbug.ExpectFailure(t, addConnections(2900))
 }

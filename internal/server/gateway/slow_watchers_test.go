@@ -10,7 +10,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -59,25 +58,6 @@ func (b watchBackend) serveWatch(conn *transport.Conn) {
 	}
 }
 
-// frameReader receives a watch's first frame at timePerMiB, and then disconnects.
-type frameReader struct {
-	http.ResponseWriter
-	timePerMiB time.Duration
-	byteCount  int
-}
-
-func (r *frameReader) Write(data []byte) (int, error) {
-	time.Sleep(r.timePerMiB * time.Duration(len(data)) >> 20)
-	if r.byteCount += len(data); bytes.HasSuffix(data, []byte("\n")) && r.byteCount > 1 {
-		return len(data), io.ErrClosedPipe
-	}
-	return len(data), nil
-}
-
-func (*frameReader) Flush() {}
-
-func (*frameReader) SetWriteDeadline(time.Time) error { return nil }
-
 // The other watchers read their first frames at 1 MiB/s, and in the control at 100 MiB/s.
 func TestManySlowWatchersDoNotDelayALargeWatch(t *testing.T) {
 	const watcherCount, valueBytes, maxLatency = 20, 1_000_000, 2 * slowTransferTime
@@ -87,10 +67,14 @@ func TestManySlowWatchersDoNotDelayALargeWatch(t *testing.T) {
 			g := New(watchBackend{content: content}, nil, slog.New(slog.DiscardHandler), 16<<20)
 			defer g.Close(t.Context())
 			readFirstFrame := func(timePerMiB time.Duration) {
-				reader := &frameReader{ResponseWriter: httptest.NewRecorder(), timePerMiB: timePerMiB}
-				request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/watch", strings.NewReader(`{"keys": ["a", "b", "c", "d", "e"]}`))
-				if g.limitWatchRequests(http.HandlerFunc(g.serveWatchLines)).ServeHTTP(reader, request); reader.byteCount < 5*valueBytes {
-					t.Errorf("a watcher got %d bytes, expected five objects of %d", reader.byteCount, valueBytes)
+				request, frameBytes := httptest.NewRequest(http.MethodPost, "/v1/watch", http.NoBody), 0
+				failure := g.streamJSON(t.Context(), request, []byte(`{"keys": ["a", "b", "c", "d", "e"]}`), func(frame []byte) error {
+					frameBytes = len(frame)
+					time.Sleep(timePerMiB * time.Duration(frameBytes) >> 20)
+					return io.ErrClosedPipe
+				})
+				if frameBytes < 5*valueBytes {
+					t.Errorf("a watcher got %d bytes and the failure %v, expected five objects of %d", frameBytes, failure, valueBytes)
 				}
 			}
 			var watchers sync.WaitGroup
@@ -101,7 +85,6 @@ func TestManySlowWatchersDoNotDelayALargeWatch(t *testing.T) {
 			}
 			startTime := time.Now()
 			readFirstFrame(0)
-			t.Log(time.Since(startTime))
 			if latency := time.Since(startTime); latency > maxLatency {
 				violation = fmt.Errorf("beside %d watchers that take %v per MiB, a first frame took %v, expected at most %v", watcherCount, timePerMiB, latency, maxLatency)
 			}
