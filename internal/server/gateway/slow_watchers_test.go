@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"sync"
 	"testing"
 	"time"
@@ -58,11 +59,19 @@ func (b watchBackend) serveWatch(conn *transport.Conn) {
 	}
 }
 
+// emptyCallPool drops the client's pooled channels, which cannot be used outside their bubble.
+func emptyCallPool() {
+	runtime.GC()
+	runtime.GC()
+}
+
 // The other watchers read their first frames at 1 MiB/s, and in the control at 100 MiB/s.
 func TestManySlowWatchersDoNotDelayALargeWatch(t *testing.T) {
 	const watcherCount, valueBytes, maxLatency = 20, 1_000_000, 2 * slowTransferTime
 	content := wire.Encode(&wire.Content{Value: bytes.Repeat([]byte("x"), valueBytes)})
+	emptyCallPool() // of those that other tests have used
 	checkLatency := func(timePerMiB time.Duration) (violation error) {
+		defer emptyCallPool()
 		bubble.Run(t, func(t *testing.T) {
 			g := New(watchBackend{content: content}, nil, slog.New(slog.DiscardHandler), 16<<20)
 			defer g.Close(t.Context())
