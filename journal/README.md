@@ -575,6 +575,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [Each Kubernetes node got every server's private key](kubernetes-keys.md)
 - [A restarted server called an unrevoked name revoked](missed-unrevoke.md)
 - [A function with its caller's rights fetched data before it checked them](function-used-forbidden-data.md)
+- [Size limits counted objects that the client may not read](limits-counted-forbidden-objects.md)
 
 ## JSON values
 
