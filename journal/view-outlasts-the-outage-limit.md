@@ -104,9 +104,11 @@ A model-run test found this third regression. Workers saturate eight servers, al
 
 The first four runs of the last row, like the rows above it, lacked the minimum of 16 slots. What remains is about what 68fca399 refused.
 With functions of 3 s instead of a lost shard, 426 were refused before and 35 after. A loss during the saturation, without a stall, did not change: 133 and 140.
+TypeScript has the same rules. Its updates that failed or timed out were 0, 644, 826, 0 and 0 before, and 0, 231, 0, 144, 0, 0 and 0 after.
 
 **Cost.** After a stall of fast servers the whole backlog starts again, as on 68fca399. A short stall lets a saturated client exceed its limit once, by the overtaken slots.
 A needs 16 slots: without that minimum, the simulator's small clients had 147 late refusals instead of 94 at the start of an overload.
+In alternating runs of `qgraph bench regional --fleet tiny`, the rate was 5,855, 5,928 and 5,431 a second before this fix and the next, and 5,962, 5,931 and 5,466 after.
 
 ## A round trip that rises under a steady load
 
