@@ -14,3 +14,5 @@
 - **Cost.** A second image, Kubernetes 1.29, and one command for each new volume. A snapshot of a volume has its key. The example's init Job still has the operator's credential until it is deleted.
 - **Test.** `TestKubernetesNodeGetsOnlyItsServersPrivateKey` refuses any secret in the template, and runs the manual's `install_key` locally. It replaces the test of the container's mounts. The API server of
   Kubernetes 1.34 accepted the manifest under the `restricted` standard, as an update of that of 65449ab. It has not run on real nodes.
+- **A regression.** The first version named the key in the settings file, which only the server reads. A model-run test found that the manual's `kubectl exec` was then refused.
+  The variable `QGRAPH_TLS_CERT` is back, and `TestKubernetesContainersFormRestartAndGrowACluster` runs `status` with the container's variables.

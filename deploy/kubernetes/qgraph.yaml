@@ -8,7 +8,6 @@ data:
     listen: :7400
     http-listen: :7401
     tls-ca: /etc/qgraph/ca.pem
-    tls-cert: /var/lib/qgraph/server.pem
     # A new pod joins the cluster through these, once the Job has created it.
     join: [qgraph-0.qgraph.qgraph.svc:7400, qgraph-1.qgraph.qgraph.svc:7400, qgraph-2.qgraph.qgraph.svc:7400]
     memory: 6GiB # three quarters of the container's limit
@@ -109,6 +108,8 @@ spec:
             - name: QGRAPH_ZONE
               valueFrom: { fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" } }
             - { name: QGRAPH_ADVERTISE, value: "$(QGRAPH_NAME).qgraph.qgraph.svc:7400" }
+            # A variable, because commands that `kubectl exec` runs do not read the settings file.
+            - { name: QGRAPH_TLS_CERT, value: /var/lib/qgraph/server.pem }
           ports:
             - { name: client, containerPort: 7400 }
             - { name: https, containerPort: 7401 }

@@ -246,4 +246,9 @@ func TestKubernetesContainersFormRestartAndGrowACluster(t *testing.T) {
 	pods.startServer(t, replicaCount)
 	pods.waitForProbe(t, replicaCount, readiness)
 	requireNoError(t, runJob("has 6 servers"))
+	command := pods.newCommand(t, "StatefulSet", 0) // `kubectl exec` has the container's variables and files
+	command.Args = []string{command.Path, "status", "--address", pods.formatAddress(0, 0), "--tls-ca", pods.localize("/etc/qgraph/ca.pem", 0)}
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Errorf("status in a server's container returned %v: %s", err, output)
+	}
 }
