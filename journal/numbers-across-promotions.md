@@ -81,7 +81,7 @@ half of which started with a jump, with 186 further jumps at changes of the layo
   has no copy and cannot be promoted. With 200,000 objects it was current after 4.5 s instead of 1.2 s, in one run each, and that grows with the data. This is worse than the bug, since no version falls below that of its object's last write.
   Rewriting the objects in place would keep the copy, but is a new background task, for which a switch back would have to wait.
 - An unplanned promotion of a standby that still has cluster version 3 jumps only with its upgrade. A planned switch is refused until then.
-- A page cursor from before cluster version 4 has the index's ID, so another cluster or a rebuilt index refuses it.
+- A page cursor from before cluster version 4 has the index's ID, so another cluster refuses it. For a rebuilt index, see [the upgrade](upgrade-ended-page-cursors.md).
 - A backup of 65449ab has no dropped names of indexes.
 
 ## Cost

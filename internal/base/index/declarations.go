@@ -83,6 +83,9 @@ func (r Registry) ReplaceIndex(definition *wire.IndexDefinition, clusterVersion 
 		return r.addRecord(record, existing)
 	}
 	record.ReplacedId, record.IsExpiryPaused = existing.Id, existing.IsExpiryPaused
+	if clusterVersion >= wire.Version4 && hasSameOrder(existing, record.Definition) {
+		record.FormerId = cmp.Or(existing.FormerId, existing.Id)
+	}
 	return r.addRecord(record, pending)
 }
 

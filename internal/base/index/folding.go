@@ -48,6 +48,12 @@ func (f *field) foldCase(text string) string {
 
 func isCherokee(r rune) bool { return unicode.Is(unicode.Cherokee, r) }
 
+// isInCherokeeRange reports whether r is in or between the two cases of Cherokee.
+func isInCherokeeRange(r rune) bool {
+	const firstUpperCase, lastLowerCase = '\u13a0', '\uabbf'
+	return firstUpperCase <= r && r <= lastLowerCase
+}
+
 // checkFolding refuses a text of a query that f would not find in its other case.
 func (f *field) checkFolding(text string) error {
 	if f.swapsCherokee && strings.ContainsFunc(text, isCherokee) {
@@ -59,9 +65,8 @@ func (f *field) checkFolding(text string) error {
 // dependsOnCherokeeCase reports whether c may hold for only one case of a Cherokee letter. An ordering also does so if its
 // operand has a character between the two cases, such as a Chinese one.
 func (c *condition) dependsOnCherokeeCase() bool {
-	const firstUpperCase, lastLowerCase = '\u13a0', '\uabbf'
 	isOrdering := strings.ContainsAny(c.operator, "<>")
 	return c.field.swapsCherokee && strings.ContainsFunc(c.field.foldCase(gjson.Parse(quoteLiteral(c.operandText)).Str), func(r rune) bool {
-		return isCherokee(r) || isOrdering && firstUpperCase <= r && r <= lastLowerCase
+		return isCherokee(r) || isOrdering && isInCherokeeRange(r)
 	})
 }

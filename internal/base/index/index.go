@@ -41,6 +41,8 @@ type Index struct {
 	AwaitsReplacement bool
 	// OrderHash is the same for indexes that differ only in their IDs, partition counts, expiry, or the folding of Cherokee. It exceeds every ID.
 	OrderHash uint64
+	// FormerID is that of a replaced index with the same order, or 0. See KeepsFormerPosition.
+	FormerID uint64
 
 	fields     []field
 	conditions []condition
@@ -54,7 +56,10 @@ func Compile(source *wire.CatalogIndex) (*Index, error) {
 	if err := checkLimits(definition); err != nil {
 		return nil, err
 	}
-	x := &Index{ID: source.Id, State: source.State, Definition: definition, AwaitsReplacement: source.AwaitsReplacement, OrderHash: hashOrder(definition)}
+	x := &Index{
+		ID: source.Id, FormerID: source.FormerId, State: source.State, Definition: definition,
+		AwaitsReplacement: source.AwaitsReplacement, OrderHash: hashOrder(definition),
+	}
 	repeatedCount := 0
 	for _, text := range definition.Fields {
 		parsed, err := parseField(text, definition.EncodingVersion)

@@ -80,7 +80,7 @@ func (r Registry) advanceState(record *wire.IndexRecord, shardCount uint32) (isC
 	}
 	switch listed, isEnding := r.FindListed(record.Id), record.IsDropped || record.Error != ""; {
 	case record.ChangedVersion == 0 && !slices.ContainsFunc(r.Catalog.Indexes, blocksName):
-		listed = &wire.CatalogIndex{Id: record.Id, Definition: record.Definition, State: wire.IndexState_INDEX_STATE_BUILDING}
+		listed = &wire.CatalogIndex{Id: record.Id, FormerId: record.FormerId, Definition: record.Definition, State: wire.IndexState_INDEX_STATE_BUILDING}
 		r.Catalog.Indexes, record.Cursors = append(r.Catalog.Indexes, listed), splitRanges(shardCount)
 	case listed == nil:
 		return false

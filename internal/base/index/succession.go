@@ -2,6 +2,7 @@ package index
 
 import (
 	"cmp"
+	"strings"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -60,4 +61,24 @@ func hashOrder(d *wire.IndexDefinition) uint64 {
 		EncodingVersion: min(d.EncodingVersion, strictEncoding),
 	}
 	return 1<<hashBits | keyspace.HashKey(string(wire.Encode(ordering)))>>(64-hashBits)
+}
+
+// hasSameOrder reports whether definition has the texts of record, with the meaning that they have there.
+func hasSameOrder(record *wire.IndexRecord, definition *wire.IndexDefinition) bool {
+	former := record.Definition.CloneVT()
+	former.EncodingVersion, former.PartitionBy = definition.EncodingVersion, definition.PartitionBy
+	return hashOrder(former) == hashOrder(definition) && findDefects(record).ambiguity == nil
+}
+
+// KeepsFormerPosition reports whether sortKey, of the index with FormerID, is the same position in x. That index may have
+// swapped the cases of Cherokee, which moves a value past those with a character between the cases, and changes its hash.
+func (x *Index) KeepsFormerPosition(sortKey string) bool {
+	for i := range x.fields {
+		value := sortKey[:measureValue(sortKey)]
+		if x.fields[i].ignoresCase && (len(value) > orderedStringBytes+len("s\x00") || strings.ContainsFunc(value, isInCherokeeRange)) {
+			return false
+		}
+		sortKey = sortKey[len(value):]
+	}
+	return true
 }

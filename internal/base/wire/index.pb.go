@@ -262,6 +262,7 @@ type CatalogIndex struct {
 	Definition        *IndexDefinition       `protobuf:"bytes,2,opt,name=definition,proto3" json:"definition,omitempty"`
 	State             IndexState             `protobuf:"varint,3,opt,name=state,proto3,enum=qgraph.wire.v1.IndexState" json:"state,omitempty"`
 	AwaitsReplacement bool                   `protobuf:"varint,4,opt,name=awaits_replacement,json=awaitsReplacement,proto3" json:"awaits_replacement,omitempty"` // the index is suspended, and no operator is needed to end that
+	FormerId          uint64                 `protobuf:"varint,5,opt,name=former_id,json=formerId,proto3" json:"former_id,omitempty"`                            // as in IndexRecord
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -322,6 +323,13 @@ func (x *CatalogIndex) GetAwaitsReplacement() bool {
 		return x.AwaitsReplacement
 	}
 	return false
+}
+
+func (x *CatalogIndex) GetFormerId() uint64 {
+	if x != nil {
+		return x.FormerId
+	}
+	return 0
 }
 
 // CatalogRequest makes a shard log catalog, if that is newer than its own.
@@ -1047,7 +1055,9 @@ type IndexRecord struct {
 	HasUnfitValue  bool                   `protobuf:"varint,12,opt,name=has_unfit_value,json=hasUnfitValue,proto3" json:"has_unfit_value,omitempty"`  // if that is the error
 	// An earlier release has built the index, and it may answer wrongly. Once complete, it is DROPPING in the catalog, so it is
 	// maintained and enforced but not read, until it is replaced or dropped. Needs cluster version 4.
-	IsSuspended   bool `protobuf:"varint,13,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
+	IsSuspended bool `protobuf:"varint,13,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
+	// The first index with the same order that this one has replaced, or 0. Its page cursors stay valid. Needs cluster version 4.
+	FormerId      uint64 `protobuf:"varint,14,opt,name=former_id,json=formerId,proto3" json:"former_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1171,6 +1181,13 @@ func (x *IndexRecord) GetIsSuspended() bool {
 		return x.IsSuspended
 	}
 	return false
+}
+
+func (x *IndexRecord) GetFormerId() uint64 {
+	if x != nil {
+		return x.FormerId
+	}
+	return 0
 }
 
 // IndexCursor is a position in a series of ranges: directories, or the partitions of an index.
@@ -1583,14 +1600,15 @@ const file_qgraph_wire_v1_index_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x126\n" +
 	"\aindexes\x18\x02 \x03(\v2\x1c.qgraph.wire.v1.CatalogIndexR\aindexes\x120\n" +
 	"\aschemas\x18\x14 \x03(\v2\x16.qgraph.wire.v1.SchemaR\aschemas\x12'\n" +
-	"\x0fschemas_version\x18\x15 \x01(\x04R\x0eschemasVersion\"\xc0\x01\n" +
+	"\x0fschemas_version\x18\x15 \x01(\x04R\x0eschemasVersion\"\xdd\x01\n" +
 	"\fCatalogIndex\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\n" +
 	"definition\x18\x02 \x01(\v2\x1f.qgraph.wire.v1.IndexDefinitionR\n" +
 	"definition\x120\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x1a.qgraph.wire.v1.IndexStateR\x05state\x12-\n" +
-	"\x12awaits_replacement\x18\x04 \x01(\bR\x11awaitsReplacement\"m\n" +
+	"\x12awaits_replacement\x18\x04 \x01(\bR\x11awaitsReplacement\x12\x1b\n" +
+	"\tformer_id\x18\x05 \x01(\x04R\bformerId\"m\n" +
 	"\x0eCatalogRequest\x126\n" +
 	"\acatalog\x18\x01 \x01(\v2\x1c.qgraph.wire.v1.IndexCatalogR\acatalog\x12#\n" +
 	"\rknown_version\x18\x02 \x01(\x04R\fknownVersion\"_\n" +
@@ -1643,7 +1661,7 @@ const file_qgraph_wire_v1_index_proto_rawDesc = "" +
 	"\tname_hash\x18\x01 \x01(\x06R\bnameHash\x12!\n" +
 	"\fchange_count\x18\x02 \x01(\x04R\vchangeCount\x12\x1f\n" +
 	"\vwas_dropped\x18\x03 \x01(\bR\n" +
-	"wasDropped\"\x94\x04\n" +
+	"wasDropped\"\xb1\x04\n" +
 	"\vIndexRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\n" +
@@ -1662,7 +1680,8 @@ const file_qgraph_wire_v1_index_proto_rawDesc = "" +
 	"replacedId\x12'\n" +
 	"\x0fcluster_version\x18\v \x01(\rR\x0eclusterVersion\x12&\n" +
 	"\x0fhas_unfit_value\x18\f \x01(\bR\rhasUnfitValue\x12!\n" +
-	"\fis_suspended\x18\r \x01(\bR\visSuspended\"V\n" +
+	"\fis_suspended\x18\r \x01(\bR\visSuspended\x12\x1b\n" +
+	"\tformer_id\x18\x0e \x01(\x04R\bformerId\"V\n" +
 	"\vIndexCursor\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x1b\n" +
 	"\tend_range\x18\x02 \x01(\rR\bendRange\x12\x14\n" +

@@ -99,6 +99,7 @@ func (m *CatalogIndex) CloneVT() *CatalogIndex {
 	r.Definition = m.Definition.CloneVT()
 	r.State = m.State
 	r.AwaitsReplacement = m.AwaitsReplacement
+	r.FormerId = m.FormerId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -379,6 +380,7 @@ func (m *IndexRecord) CloneVT() *IndexRecord {
 	r.ClusterVersion = m.ClusterVersion
 	r.HasUnfitValue = m.HasUnfitValue
 	r.IsSuspended = m.IsSuspended
+	r.FormerId = m.FormerId
 	if rhs := m.Cursors; rhs != nil {
 		tmpContainer := make([]*IndexCursor, len(rhs))
 		for k, v := range rhs {
@@ -706,6 +708,11 @@ func (m *CatalogIndex) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FormerId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormerId))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.AwaitsReplacement {
 		i--
@@ -1432,6 +1439,11 @@ func (m *IndexRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FormerId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormerId))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.IsSuspended {
 		i--
 		if m.IsSuspended {
@@ -2001,6 +2013,9 @@ func (m *CatalogIndex) SizeVT() (n int) {
 	if m.AwaitsReplacement {
 		n += 2
 	}
+	if m.FormerId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FormerId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2317,6 +2332,9 @@ func (m *IndexRecord) SizeVT() (n int) {
 	}
 	if m.IsSuspended {
 		n += 2
+	}
+	if m.FormerId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FormerId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3055,6 +3073,25 @@ func (m *CatalogIndex) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AwaitsReplacement = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerId", wireType)
+			}
+			m.FormerId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FormerId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5047,6 +5084,25 @@ func (m *IndexRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsSuspended = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerId", wireType)
+			}
+			m.FormerId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FormerId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -204,12 +204,17 @@ func isInRange(key, start, end string) bool { return start <= key && (end == "" 
 // getCursorHeader ties a cursor to its index and direction. From wire.Version4 on it does not depend on the index's ID, which
 // differs in a standby and after a rebuild.
 func (p *Plan) getCursorHeader(clusterVersion wire.ClusterVersion) string {
-	var header uint64
-	if p.Index != nil && clusterVersion >= wire.Version4 {
-		header = 2 * p.Index.OrderHash
-	} else if p.Index != nil {
-		header = 2 * (p.Index.ID + 1)
+	switch {
+	case p.Index == nil:
+		return p.encodeCursorHeader(0)
+	case clusterVersion >= wire.Version4:
+		return p.encodeCursorHeader(p.Index.OrderHash)
 	}
+	return p.encodeCursorHeader(p.Index.ID + 1)
+}
+
+func (p *Plan) encodeCursorHeader(indexTag uint64) string {
+	header := 2 * indexTag
 	if p.IsReverse {
 		header++
 	}
@@ -238,6 +243,13 @@ func (p *Plan) applyCursor(cursor string) error {
 	sortKey, hasHeader := strings.CutPrefix(string(decoded), p.getCursorHeader(wire.Version4))
 	if !hasHeader {
 		sortKey, hasHeader = strings.CutPrefix(sortKey, p.getCursorHeader(wire.Version3))
+	}
+	if !hasHeader && p.Index != nil && p.Index.FormerID != 0 {
+		sortKey, hasHeader = strings.CutPrefix(sortKey, p.encodeCursorHeader(p.Index.FormerID+1))
+		if err == nil && hasHeader && !p.Index.KeepsFormerPosition(sortKey) {
+			return fmt.Errorf("cursor %.100q is from before index %q was rebuilt, which may have changed the order at its position; start without a cursor",
+				cursor, p.Index.Definition.Name)
+		}
 	}
 	var objectKey string
 	if p.isUnique() {
