@@ -88,14 +88,15 @@ func (s Shard) IsServing() bool {
 	return s.Leader != 0 && hasMajority(configuration.GetVoters()) && hasMajority(configuration.GetOutgoing())
 }
 
-// IsElecting reports whether s has no leader, although a majority of its voters run and reach each other. That is the
-// state during a handover, and just after a leader has failed.
+// IsElecting reports whether s has no leader, although a majority of its voters run, sync their disks and reach each other.
+// That is the state during a handover, and just after a leader has failed.
 func (s Shard) IsElecting() bool {
 	hasMajority := func(voters []*wire.Voter) bool {
 		presentCount := 0
 		for _, voter := range voters {
 			isAwaited := func(replica *wire.ReplicaStatus) bool { return slices.Contains(replica.WaitingFor, voter.Server) }
-			if s.FindReplica(voter.Server) != nil && s.statuses[voter.Server].Incarnation == voter.Incarnation && !slices.ContainsFunc(s.Replicas, isAwaited) {
+			if status := s.statuses[voter.Server]; s.FindReplica(voter.Server) != nil && status.Incarnation == voter.Incarnation &&
+				status.GetDiskStallTime() == 0 && !slices.ContainsFunc(s.Replicas, isAwaited) {
 				presentCount++
 			}
 		}

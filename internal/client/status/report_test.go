@@ -109,6 +109,17 @@ func TestHandoverIsNoOutageButLostDisksAre(t *testing.T) {
 	}
 }
 
+func TestElectionThatNeedsAStalledDiskIsAnOutage(t *testing.T) {
+	layout, answers := newHealthyCluster()
+	answers[1] = Answer{Err: errors.New("connection refused")}
+	answers[3].Status.Gauges = map[string]uint64{wire.DiskStallGauge: 1}
+	report := Aggregate(layout, answers)
+	problem := report.Shards.Problems[0]
+	if report.Summary.Severity != SeverityCritical || problem.IsElecting || problem.Remedy != "Start or reconnect s1. Repair or replace the disk of s3." {
+		t.Errorf("got %s and the problem %+v, expected an outage that names s1 and s3", report.Summary.Severity, problem)
+	}
+}
+
 func TestSystemKeysAreNotListed(t *testing.T) {
 	layout, answers := newHealthyCluster()
 	answers[1].Status.HotKeys = []string{"\x00indexes", "depot/7"}

@@ -80,8 +80,8 @@ func findMissingVoters(layout *wire.Layout, shard shardview.Shard, answers map[u
 	return slices.CompactFunc(missing, func(a, b missingVoter) bool { return a.server == b.server })
 }
 
-// findAwaitedVoters returns the servers of a shard without a leader that are down, followed by those that
-// one of its replicas cannot reach.
+// findAwaitedVoters returns the servers of a shard without a leader that are down or stalled, followed by those
+// that one of its replicas cannot reach.
 func findAwaitedVoters(shard shardview.Shard, answers map[uint32]Answer) (awaited []missingVoter) {
 	servers := shardview.ListServers(shard.ListVoters())
 	if len(servers) == 0 {
@@ -90,6 +90,8 @@ func findAwaitedVoters(shard shardview.Shard, answers map[uint32]Answer) (awaite
 	for _, server := range servers {
 		if answers[server].Status == nil {
 			awaited = append(awaited, missingVoter{server, shardview.Down})
+		} else if answers[server].Status.GetDiskStallTime() != 0 {
+			awaited = append(awaited, missingVoter{server, shardview.Stalled})
 		}
 	}
 	for index, replica := range shard.Replicas {
