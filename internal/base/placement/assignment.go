@@ -31,6 +31,7 @@ type serverLoad struct {
 	zoneRank  int     // see rankZone
 	isLeaving bool    // must end without replicas
 	isDown    bool    // keeps its replicas, but receives none
+	isStalled bool    // receives no replicas
 	isUnfit   bool    // see substitutes.go
 	load      float64 // the weight of its replicas
 	quota     float64 // its load in an even placement
@@ -48,7 +49,7 @@ func newAssignment(layout *wire.Layout, shardCount int, cluster Cluster) *assign
 		}
 		a.servers = append(a.servers, serverLoad{
 			id: server.Id, zone: zone, zoneRank: rankZone(layout, server.Zone), isLeaving: leaving[server.Id], isDown: !cluster.isLive(layout, server.Id),
-			isUnfit: cluster.IsUnfit[server.Id],
+			isUnfit: cluster.IsUnfit[server.Id], isStalled: cluster.IsStalled[server.Id],
 		})
 		a.sharedShards = append(a.sharedShards, make([]int, len(layout.Servers)))
 	}
@@ -129,7 +130,7 @@ func (a *assignment) countShard(shard, sign int) {
 // canJoin reports whether receiver may take the position of donor (-1: a new position) in members.
 func (a *assignment) canJoin(members []int, donor, receiver int) bool {
 	server := &a.servers[receiver]
-	return !server.isLeaving && !server.isDown && !slices.Contains(members, receiver) &&
+	return !server.isLeaving && !server.isDown && !server.isStalled && !slices.Contains(members, receiver) &&
 		a.countZoneMembers(members, donor, server.zone) < a.zoneLimit
 }
 

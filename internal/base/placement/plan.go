@@ -18,6 +18,9 @@ func ComputeInputsDigest(layout *wire.Layout, cluster Cluster) uint64 {
 	for _, server := range layout.Servers {
 		inputs = fmt.Appendln(inputs,
 			server.Id, server.Zone, server.Draining, layout.IsForgotten(server.Id), cluster.Health[server.Id])
+		if cluster.IsStalled[server.Id] {
+			inputs = append(inputs, "stalled\n"...)
+		}
 	}
 	for _, zone := range layout.PreferredZones {
 		inputs = fmt.Appendln(inputs, zone)

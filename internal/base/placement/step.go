@@ -64,6 +64,7 @@ func (s transferSlots) reserve(shard int, source uint32, receivers []uint32) {
 // are moving in the whole cluster. Moves of shards that lack no replica do not count against those that do.
 func PlanStep(layout *wire.Layout, target []*wire.ReplicaSet, cluster Cluster, states []ShardState, moveLimit int) (sets []*wire.ReplicaSet, changeCount int) {
 	isDown := func(id uint32) bool { return !cluster.isLive(layout, id) }
+	isBlocked := func(id uint32) bool { return !cluster.canReceive(layout, id) }
 	slots := transferSlots{cluster: cluster, outgoing: map[uint32]int{}, incoming: map[uint32]int{}}
 	shardsByDownCount := make([][]int, layout.CountReplicas()+1)
 	balancingCount := 0 // the replicas in transfer of shards that lack none
@@ -73,14 +74,14 @@ func PlanStep(layout *wire.Layout, target []*wire.ReplicaSet, cluster Cluster, s
 		receivers := Subtract(set.Servers, state.Voters)
 		switch {
 		case state.Leader == 0:
-		case !state.IsSettled(set) && !slices.ContainsFunc(receivers, isDown):
+		case !state.IsSettled(set) && !slices.ContainsFunc(receivers, isBlocked):
 			slots.reserve(shard, state.Leader, receivers)
 			if downCount > 0 {
 				moveLimit -= len(receivers)
 			} else {
 				balancingCount += len(receivers)
 			}
-		case !slices.Equal(set.Servers, target[shard].Servers): // settled, or stuck on a receiver that is down
+		case !slices.Equal(set.Servers, target[shard].Servers): // settled, or stuck on a receiver that is down or stalled
 			shardsByDownCount[downCount] = append(shardsByDownCount[downCount], shard)
 		}
 	}
@@ -97,7 +98,7 @@ func PlanStep(layout *wire.Layout, target []*wire.ReplicaSet, cluster Cluster, s
 			case moveLimit <= 0:
 				return sets, changeCount
 			case len(receivers) > 0:
-				if slices.ContainsFunc(receivers, isDown) || !slots.hasRoom(shard, state.Leader, receivers) {
+				if slices.ContainsFunc(receivers, isBlocked) || !slots.hasRoom(shard, state.Leader, receivers) {
 					continue
 				}
 				slots.reserve(shard, state.Leader, receivers)
@@ -117,11 +118,10 @@ func PlanStep(layout *wire.Layout, target []*wire.ReplicaSet, cluster Cluster, s
 	return sets, changeCount
 }
 
-// CancelBlockedMoves returns a copy of layout without the moves whose receiver is not live, so that a plan
+// CancelBlockedMoves returns a copy of layout without the moves whose receiver is down or stalled, so that a plan
 // from it chooses other receivers.
 func CancelBlockedMoves(layout *wire.Layout, cluster Cluster, states []ShardState) *wire.Layout {
 	layout = layout.CloneVT()
-	isDown := func(id uint32) bool { return !cluster.isLive(layout, id) }
 	isUnknown := func(id uint32) bool { return layout.FindServer(id) == nil }
 	for shard, set := range layout.Shards {
 		state := states[shard]
@@ -130,7 +130,7 @@ func CancelBlockedMoves(layout *wire.Layout, cluster Cluster, states []ShardStat
 		}
 		donors := Subtract(state.Voters, set.Servers)
 		for index, receiver := range Subtract(set.Servers, state.Voters) {
-			if isDown(receiver) {
+			if !cluster.canReceive(layout, receiver) {
 				set.Servers[slices.Index(set.Servers, receiver)] = donors[index]
 			}
 		}

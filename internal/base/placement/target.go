@@ -43,12 +43,18 @@ type Cluster struct {
 	ShardBytes []uint64          // by shard; may be nil
 	Loads      []ShardLoad       // by shard; may be nil
 	IsUnfit    map[uint32]bool   // by server ID; see substitutes.go
+	// IsStalled has the servers whose disk makes no progress. They receive no replicas, but balancing may still relieve them.
+	IsStalled map[uint32]bool
 	// HasFitnessChanged is set if IsUnfit differs from that of the last plan. Otherwise uneven counts are due to load.
 	HasFitnessChanged bool
 }
 
 func (c Cluster) isLive(layout *wire.Layout, id uint32) bool {
 	return c.Health[id] == Live && !layout.IsForgotten(id)
+}
+
+func (c Cluster) canReceive(layout *wire.Layout, id uint32) bool {
+	return c.isLive(layout, id) && !c.IsStalled[id]
 }
 
 // MustLeave reports whether a server is draining, forgotten or lost.
@@ -110,8 +116,9 @@ func PlanTarget(layout *wire.Layout, cluster Cluster) []*wire.ReplicaSet {
 		a.limitPeers()
 	}
 	keepsReplicas := slices.EqualFunc(currentSets, a.sets, slices.Equal)
-	// Counts that are uneven after a finished plan are so because of load or substitutes. A server that is down makes them no less even.
-	keepsLeaders := keepsReplicas && (layout.FinishedInputsDigest == ComputeInputsDigest(layout, cluster) || cluster.suspendsBalancing(layout))
+	// Counts that are uneven after a finished plan are so because of load or substitutes. A server that is down or stalled makes them no less even.
+	keepsLeaders := keepsReplicas &&
+		(layout.FinishedInputsDigest == ComputeInputsDigest(layout, cluster) || cluster.suspendsBalancing(layout) || len(cluster.IsStalled) > 0)
 	if cluster.HasFitnessChanged && len(cluster.IsUnfit) == 0 {
 		keepsLeaders = false // the last substitute is gone
 	}

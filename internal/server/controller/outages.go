@@ -12,6 +12,10 @@ import (
 // maxUnrecordedOutage is how long an outage lasts before it is stored, so that a restart changes no layout.
 const maxUnrecordedOutage = 3 * time.Second
 
+// maxReceiverStall is how long a disk may make no progress before its server's incoming replicas go elsewhere. A disk that
+// is only slow, perhaps because of those copies, keeps them.
+const maxReceiverStall = 10 * time.Second
+
 // An outage ends once the server has worked for Config.ReplaceAfter divided by stabilityDivisor. So the failures of
 // a server that keeps crashing add up to one outage.
 const stabilityDivisor = 10
@@ -90,6 +94,17 @@ func (t *outageTracker) updateOutages(seen *observation, clusterTime uint64) map
 		}
 	}
 	return downtimes
+}
+
+// findStalledServers returns placement.Cluster.IsStalled, as of the last update.
+func (t *outageTracker) findStalledServers() map[uint32]bool {
+	isStalled := map[uint32]bool{}
+	for id, stallTime := range t.liveness.diskStallTimes {
+		if t.getTimeSince(stallTime) >= maxReceiverStall {
+			isStalled[id] = true
+		}
+	}
+	return isStalled
 }
 
 func (t *outageTracker) getTimeSince(startTime uint64) time.Duration {

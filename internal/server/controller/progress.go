@@ -74,13 +74,15 @@ func countRemainingWork(seen *observation, target []*wire.ReplicaSet) *wire.Reba
 func describeObstacle(seen *observation, target []*wire.ReplicaSet, replaceAfter time.Duration) string {
 	layout, cluster := seen.layout, seen.cluster
 	mustLeave := func(id uint32) bool { return cluster.MustLeave(layout, id) }
-	var downNames []string
+	var downNames, stalledNames []string
 	remainingCount, leaderlessCount, isOverdue := 0, 0, false
 	for _, server := range filterMembers(layout, func(id uint32) bool { return !mustLeave(id) }) {
 		remainingCount++
 		if cluster.Health[server.Id] == placement.Down {
 			downNames = append(downNames, server.Name)
 			isOverdue = isOverdue || seen.downtimes[server.Id] >= replaceAfter
+		} else if cluster.IsStalled[server.Id] {
+			stalledNames = append(stalledNames, server.Name)
 		}
 	}
 	for _, state := range seen.states {
@@ -100,6 +102,8 @@ func describeObstacle(seen *observation, target []*wire.ReplicaSet, replaceAfter
 	case len(downNames) > 0 && slices.ContainsFunc(target, keepsLeavingServer):
 		return fmt.Sprintf("some replicas have no live server to move to: start %s, or add a server",
 			strings.Join(downNames, ", "))
+	case len(stalledNames) > 0 && slices.ContainsFunc(target, keepsLeavingServer):
+		return fmt.Sprintf("some replicas have no working disk to move to: repair that of %s, or add a server", strings.Join(stalledNames, ", "))
 	case len(downNames) > 0 && layout.Rebalancing:
 		return "balancing waits for the return or replacement of " + strings.Join(downNames, ", ")
 	}

@@ -94,6 +94,7 @@ func (r *rebalancer) observeCluster(layout *wire.Layout, reports map[uint32]*wir
 		Health:     placement.ClassifyServers(layout, seen.downtimes, r.ReplaceAfter),
 		ShardBytes: estimateShardBytes(len(layout.Shards), reports),
 		IsUnfit:    r.fitness.updateFitness(layout, reports, r.Runtime.GetTime()),
+		IsStalled:  r.outages.findStalledServers(),
 	}
 	seen.cluster.HasFitnessChanged = !maps.Equal(seen.cluster.IsUnfit, r.plannedUnfit)
 	return seen

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/shardview"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
 )
 
@@ -112,6 +113,29 @@ func TestStalledDiskChangesFewLayouts(t *testing.T) {
 		c.runLong(faultDuration)
 		if changeCount := c.layout.Version - firstVersion; changeCount > maxChangeCount {
 			t.Errorf("with syncs of %v, the layout changed %d times, expected at most %d", syncLatency, changeCount, maxChangeCount)
+		}
+	}
+}
+
+// With a delay of 0, the moves to the stalled server begin before its stall is known.
+func TestDrainEndsBesideAStalledDisk(t *testing.T) {
+	t.Parallel()
+	const drainTimeout = 40 * time.Second
+	for _, drainDelay := range []time.Duration{0, 15 * time.Second} {
+		c := startControlledCluster(8, 16, time.Hour)
+		t.Cleanup(c.stopTasks)
+		c.startUniformLoad(20, never/2)
+		c.runLong(3 * time.Second)
+		others := c.listOtherServers(c.findLeader(0).server)
+		stalled, drained := others[0], others[len(others)/2]
+		stalled.diskStalledUntil = c.now + time.Hour
+		c.runLong(drainDelay)
+		c.sendCommand(0, &wire.AdminRequest{Drain: []string{c.layout.FindServer(drained.id).Name}})
+		for deadline := c.now + drainTimeout; c.layout.FindServer(drained.id) != nil && c.now < deadline; {
+			c.runLong(time.Second)
+		}
+		if c.layout.FindServer(drained.id) != nil {
+			t.Errorf("a drain that began %v after the stall has not ended after %v", drainDelay, drainTimeout)
 		}
 	}
 }
