@@ -19,6 +19,9 @@ refused transaction, until that commits. That also imports a plain swap across b
 **Cost.** Only an import that was refused before gets there. An exchange of n keys takes n sequential transactions, and must fit one batch. 1,100 swaps took under 8 s on a busy machine.
 Tests: `TestImportSwapsUniqueValuesThroughADeletion` and `TestImportRotatesUniqueValuesUnlessOneIsADuplicate`.
 
+**Still open.** A model-run test found that a shuffle of 3,000 values is refused as a duplicate, after 10.9 s instead of 0.3 s. A larger batch would only move that limit, and its time grows
+with the square of the keys, so no fix was built. `TestImportRotatesUniqueValuesOfMoreThanOneBatch` is expected to fail.
+
 ## Fixed: only the log named what blocks an upgrade
 
 The controller logged the error, and retried. Its status now has the last one, in a field that older programs ignore, and `status` prints it after the cluster version.

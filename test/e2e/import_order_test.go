@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
+
 	"github.com/dalmoor-freight/qgraph"
 	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
 	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
@@ -89,6 +91,26 @@ func TestImportRotatesUniqueValuesUnlessOneIsADuplicate(t *testing.T) {
 
 	expectFailure(t, "unique index violated", "import", writeRows(t, formatRotation(2)[:2]...), address)
 	expectOutput(t, keys, "scan", "--index=plate", "--keys-only", address)
+}
+
+// The rows fit one transaction, but not one batch of the loader.
+func TestImportRotatesUniqueValuesOfMoreThanOneBatch(t *testing.T) {
+	const truckCount = 12
+	importRotation := func(paddingBytes int) error {
+		address := startPlateCluster(t, 1)
+		var rows []string
+		for index := range truckCount {
+			rows = append(rows, fmt.Sprintf(`{"key":"truck/%d","plate":%d,"padding":%q}`+"\n", index, (index+1)%truckCount, strings.Repeat("x", paddingBytes)))
+		}
+		expectSuccess(t, "import", writeRows(t, formatRows(truckCount, `{"key":"truck/%d","plate":%d}`, 0)), address)
+		_, stderr, err := runCommand(t, "import", writeRows(t, rows...), address)
+		if err != nil && !strings.Contains(stderr, "unique index violated") {
+			t.Fatalf("the import returned %v: %s", err, stderr)
+		}
+		return err
+	}
+	requireNoError(t, importRotation(1))
+	knownbug.ExpectFailure(t, importRotation(200<<10))
 }
 
 func TestImportReportsEveryRowThatItHasStoredAfterAViolation(t *testing.T) {
