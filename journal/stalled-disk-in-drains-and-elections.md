@@ -22,3 +22,10 @@
 - **Cause.** `IsElecting` and the list of a leaderless shard's missing voters took a stalled voter as present, although it cannot sync a promise.
 - **Fix.** Both exclude it, as `IsServing` did.
 - **Test.** `TestElectionThatNeedsAStalledDiskIsAnOutage`.
+
+## `cluster forget` made the stalled server unreachable
+
+- **Showed as** the advice to start or reconnect a server that was running, after another one had been forgotten.
+- **Cause.** Each status has the server's part in that agreement, whose mutex a save held during its sync. The first guess, a sync on the event loop, was wrong.
+- **Fix.** The last durable state is read without the mutex.
+- **Test.** `TestForgetStateIsReadableDuringASave`.

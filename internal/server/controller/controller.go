@@ -110,9 +110,9 @@ func New(config Config) *Controller {
 	}
 	state := cmp.Or(config.ForgetState, &wire.ForgetState{}).CloneVT()
 	state.Deferred = nil // the servers may have run while this one was down
-	return &Controller{Config: config, acceptor: forgetAcceptor{
-		save: config.SaveForgetState, state: state, deferralTimes: map[uint32]uint64{},
-	}}
+	c := &Controller{Config: config, acceptor: forgetAcceptor{save: config.SaveForgetState, deferralTimes: map[uint32]uint64{}}}
+	c.acceptor.state.Store(state)
+	return c
 }
 
 // GetStatus returns the progress of rebalancing, or nil if another server is in charge of it.

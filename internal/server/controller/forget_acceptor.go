@@ -3,6 +3,7 @@ package controller
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/placement"
 	"github.com/dalmoor-freight/qgraph/internal/base/shardview"
@@ -14,7 +15,8 @@ type forgetAcceptor struct {
 	save func(*wire.ForgetState) error
 
 	mutex sync.Mutex
-	state *wire.ForgetState // replaced, never changed
+	// state is durable, and replaced instead of changed. getState reads it without mutex, which a stalled save may hold.
+	state atomic.Pointer[wire.ForgetState]
 	// deferralTimes has, for each of state.Deferred, the cluster time at which its last request arrived.
 	deferralTimes map[uint32]uint64
 }
@@ -28,7 +30,7 @@ type deferredRequest struct {
 func (a *forgetAcceptor) listDeferredRequests() (requests []deferredRequest) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	for _, server := range a.state.Deferred {
+	for _, server := range a.state.Load().Deferred {
 		requests = append(requests, deferredRequest{server, a.deferralTimes[server]})
 	}
 	return requests
@@ -43,23 +45,19 @@ func (a *forgetAcceptor) dropRequest(request deferredRequest) {
 	})
 }
 
-func (a *forgetAcceptor) getState() *wire.ForgetState {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return a.state
-}
+func (a *forgetAcceptor) getState() *wire.ForgetState { return a.state.Load() }
 
 // editState applies edit to a copy of the state, and returns the result once it is durable.
 func (a *forgetAcceptor) editState(edit func(*wire.ForgetState)) (*wire.ForgetState, error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	edited := a.state.CloneVT()
+	edited := a.state.Load().CloneVT()
 	edit(edited)
-	if !wire.Equal(edited, a.state) {
+	if !wire.Equal(edited, a.state.Load()) {
 		if err := a.save(edited); err != nil {
 			return nil, err
 		}
-		a.state = edited
+		a.state.Store(edited)
 	}
 	return edited, nil
 }
