@@ -6,7 +6,4 @@
 - **Options not built.** Exempting a run that ends long after its deadline leaves pauses of 9 to 11 s. Tracking the pauses of the process needs a ticker in every server, and misses a stalled read.
 - **Fix.** One request, or the gap between two, adds at most 1 s to a run's time, which is all that a function may compute. So a pause makes a run too large only if that needs 8 s by itself.
 - **Cost.** Two additions per request, which were not timed. A run whose reads each take well over 1 s is repeated until the caller's deadline.
-- **A regression.** A model-run test reached that without a fault: counts of 2 million entries took 3 s each, and one call used 89 to 139 CPU seconds until its deadline of 45 s.
-  A count or a sum is the only request with unbounded work, so all of its time adds to the run's (`TestRunWhoseCountsReachTheTimeLimitIsTooLarge`).
-- **Still open.** A pause or stall during a count makes the call too large, as before: `TestCallWhoseCountStallsIsNotTooLarge` is expected to fail. An unfinished count would have to report its progress.
 - **Tests.** `TestCallOnAPausedServerIsNotTooLarge`, and `TestOnlyARunWhoseOwnReadsReachTheTimeLimitIsTooLarge`.

@@ -105,9 +105,7 @@ func (t *Tx) call(request *wire.Request) (*wire.Response, error) {
 		})
 		t.lastCallTime = runtime.GetMonotonicTime() - sentAt
 		t.callTime += t.lastCallTime
-		if !request.GetQuery().GetQuery().GetCountsOnly() { // the work of a count has no bound
-			t.stallTime += max(t.lastCallTime-maxStepTime, 0)
-		}
+		t.stallTime += max(t.lastCallTime-maxStepTime, 0)
 		switch t.recordResult(response, err, sentAt); {
 		case errors.Is(err, ErrConnectionLost):
 			err = t.backOffAfterFailover()

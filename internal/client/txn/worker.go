@@ -62,8 +62,8 @@ func ExcludeFromRunTime(t *Tx, wait time.Duration) {
 	t.sequence.excludedTime += wait
 }
 
-// maxStepTime is the most that one request other than a count, or the gap between two, adds to GetRunClock. A function
-// may not compute for longer, so the excess is a pause of the process, or an outage.
+// maxStepTime is the most that one request, or the gap between two, adds to GetRunClock. A function may not compute for
+// longer, so the excess is a pause of the process, or an outage.
 const maxStepTime = time.Second
 
 // GetRunClock returns a time that is monotonic within the current run of t. It stops during those waits, and after maxStepTime of one step.

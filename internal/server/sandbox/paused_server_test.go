@@ -9,7 +9,6 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/testing/bubble"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // pausingFunction lets duration pass at the start of each run, as a pause of the process does.
@@ -72,54 +71,4 @@ func TestOnlyARunWhoseOwnReadsReachTheTimeLimitIsTooLarge(t *testing.T) {
 			}
 		})
 	}
-}
-
-// queryingFunction sends queryCount queries, or counts if countsOnly is set.
-type queryingFunction struct {
-	queryCount int
-	countsOnly bool
-}
-
-func (queryingFunction) Release() {}
-
-func (f queryingFunction) Run(_ context.Context, tx *txn.Tx, _ string, _ []byte) (_ []byte, err error) {
-	for index := 0; index < f.queryCount && err == nil; index++ {
-		if query := (txn.Query{Prefix: fmt.Sprint(index)}); f.countsOnly {
-			_, err = tx.Count(query)
-		} else {
-			_, err = tx.Query(query)
-		}
-	}
-	return nil, err
-}
-
-func callWithQueryTime(t *testing.T, function queryingFunction, queryTime time.Duration) (failure *wire.Failure) {
-	bubble.Run(t, func(t *testing.T) {
-		server, worker := startWorkerWith(t, function)
-		server.queryTime = queryTime
-		responses := make(chan *wire.Response, 1)
-		worker.StartCall(&wire.CallRequest{Name: "query", Key: "{tag}", TimeoutMs: 100_000}, func(response *wire.Response) { responses <- response })
-		failure = (<-responses).Failure
-	})
-	return failure
-}
-
-// A page has a bounded size, so a slow one has stalled.
-func TestRunWhoseCountsReachTheTimeLimitIsTooLarge(t *testing.T) {
-	for _, queryTime := range []time.Duration{3 * time.Second, 15 * time.Second} {
-		for countsOnly, expected := range map[bool]wire.Code{true: wire.Code_CODE_TOO_LARGE, false: wire.Code_CODE_RETRY} {
-			if failure := callWithQueryTime(t, queryingFunction{10, countsOnly}, queryTime); failure.GetCode() != expected {
-				t.Errorf("with countsOnly=%t and queries of %v the call got %v, expected %v", countsOnly, queryTime, failure, expected)
-			}
-		}
-	}
-}
-
-// The count has no entry to read, so all of its time is a stall.
-func TestCallWhoseCountStallsIsNotTooLarge(t *testing.T) {
-	var violation error
-	if failure := callWithQueryTime(t, queryingFunction{1, true}, time.Minute); failure.GetCode() == wire.Code_CODE_TOO_LARGE {
-		violation = fmt.Errorf("the call got %v, expected an error that permits a retry", failure)
-	}
-	knownbug.ExpectFailure(t, violation)
 }

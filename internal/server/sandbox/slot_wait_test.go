@@ -21,19 +21,15 @@ type emptyServer struct {
 	txn.Runtime
 	sessionServer txn.SessionServer
 	startedAt     time.Time
-	queryTime     time.Duration
 }
 
 func (s *emptyServer) GetSessionServer(context.Context) (*txn.SessionServer, error) {
 	return &s.sessionServer, nil
 }
 
-// Call takes slowReadTime for a read, and finds an empty object. A query takes s.queryTime, and finds nothing.
-func (s *emptyServer) Call(ctx context.Context, request *wire.Request, _ txn.CallOptions) (*wire.Response, bool, error) {
+// Call takes slowReadTime for a read, and finds an empty object.
+func (*emptyServer) Call(_ context.Context, request *wire.Request, _ txn.CallOptions) (*wire.Response, bool, error) {
 	response := new(wire.Response)
-	if request.GetQuery() != nil {
-		return &wire.Response{Query: new(wire.QueryResult)}, true, s.Sleep(ctx, s.queryTime, nil)
-	}
 	for _, key := range request.GetRead().GetKeys() {
 		time.Sleep(slowReadTime)
 		response.Items = append(response.Items, &wire.Item{Key: key, Version: 1})
