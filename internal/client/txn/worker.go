@@ -62,8 +62,11 @@ func ExcludeFromRunTime(t *Tx, wait time.Duration) {
 	t.sequence.excludedTime += wait
 }
 
+// GetExcludedTime returns the sum of those waits, over all runs of t.
+func GetExcludedTime(t *Tx) time.Duration { return t.sequence.excludedTime }
+
 // maxStepTime is the most that one request, or the gap between two, adds to GetRunClock. A function may not compute for
-// longer, so the excess is a pause of the process, or an outage.
+// longer, so the excess is a pause of the process, an outage, or a very large read.
 const maxStepTime = time.Second
 
 // GetRunClock returns a time that is monotonic within the current run of t. It stops during those waits, and after maxStepTime of one step.

@@ -115,6 +115,9 @@ func convertFunctionError(err error) *wire.FunctionError {
 	}
 }
 
+// longRunTime is the time after which a stopped run counts as too large.
+const longRunTime = wire.MaxCallTime * 9 / 10
+
 func (c *call) convertError(err error) *wire.Failure {
 	_, isPending := errors.AsType[*txn.PendingError](err)
 	switch failure := txn.ConvertError(err); {
@@ -125,7 +128,7 @@ func (c *call) convertError(err error) *wire.Failure {
 	case failure != nil:
 		failure.IsSaturated = c.isShed
 		return failure
-	case c.longestRunTime > wire.MaxCallTime*9/10:
+	case c.longestRunTime > longRunTime:
 		return wire.NewFailure(wire.Code_CODE_TOO_LARGE,
 			"one run of function %s, with its reads, has reached the limit of %v", c.request.Name, wire.MaxCallTime)
 	}

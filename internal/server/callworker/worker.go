@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
 	"github.com/dalmoor-freight/qgraph/internal/base/fairshare"
@@ -164,10 +165,19 @@ func (w *Worker) runOnce(ctx context.Context, tx *txn.Tx, c *call) (err error) {
 		c.isLocated = true
 	}
 	c.isInAttempt.Store(false)
-	startedAt := txn.GetRunClock(tx)
+	startedAt := w.getRunClock(tx, request)
 	c.result, err = c.function.Run(ctx, tx, request.Caller.GetName(), request.Argument)
 	c.hasWaited = c.hasWaited || txn.HasCalledWait(tx)
-	c.longestRunTime = max(c.longestRunTime, txn.GetRunClock(tx)-startedAt)
+	c.longestRunTime = max(c.longestRunTime, w.getRunClock(tx, request)-startedAt)
 	c.isShed = errors.Is(err, txn.ErrOverloaded) && convertFunctionError(err) == nil // it has found no slot
 	return err
+}
+
+// getRunClock omits pauses, unless an earlier attempt of the call may have reached the time limit too. A read that takes
+// seconds looks like a pause, and its call would be repeated for ever.
+func (w *Worker) getRunClock(tx *txn.Tx, request *wire.CallRequest) time.Duration {
+	if request.AttemptTime > request.Priority+uint64(longRunTime.Microseconds()) {
+		return w.runtime.GetMonotonicTime() - txn.GetExcludedTime(tx)
+	}
+	return txn.GetRunClock(tx)
 }

@@ -72,3 +72,15 @@ func TestOnlyARunWhoseOwnReadsReachTheTimeLimitIsTooLarge(t *testing.T) {
 		})
 	}
 }
+
+func TestSecondAttemptThatReachesTheTimeLimitIsTooLarge(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		_, worker := startWorkerWith(t, readingFunction{3 * time.Second})
+		request := &wire.CallRequest{Name: "read", Key: "{tag}", TimeoutMs: 100_000, Priority: 1, AttemptTime: 1 + uint64(wire.MaxCallTime.Microseconds())}
+		responses := make(chan *wire.Response, 1)
+		worker.StartCall(request, func(response *wire.Response) { responses <- response })
+		if failure := (<-responses).Failure; failure.GetCode() != wire.Code_CODE_TOO_LARGE {
+			t.Errorf("the call got %v, expected %v", failure, wire.Code_CODE_TOO_LARGE)
+		}
+	})
+}
