@@ -475,6 +475,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [The runbook's repair of damaged objects undid a legitimate write](repair-procedure.md)
 - [A truncated table ended its server](truncated-table.md)
 - [The survivor of two clones was ready before it voted again](surviving-clone-was-ready-too-early.md)
+- [A drain and `status` ignored a known stall of a disk](stalled-disk-in-drains-and-elections.md)
 
 ## Placement, zones and growth
 
@@ -524,6 +525,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [The status hid that a rollback was no longer possible](interrupted-version-rise.md)
 - [A lost reply left a version that was never stored](version-after-a-lost-reply.md)
 - [During an upgrade behind nginx, an update with two full pages never committed](upgrade-failed-conditions-on-full-pages.md)
+- [The upgrade ended stored page cursors](upgrade-ended-page-cursors.md)
 
 ## Rights and credentials
 
