@@ -1,6 +1,6 @@
 # Size limits counted objects that the client may not read
 
-**Found by** a model-run test of the connectors; the referents by the review that followed. The release 65449ab has all three.
+**Found by** a model-run test of the connectors; the referents by the review that followed. The release 65449ab has all three. The former members were found later.
 
 ## The limits of a live traversal
 
@@ -24,6 +24,27 @@ that has briefly selected a forbidden key ends with a denial.
 
 **Cost.** After a change of leader, a hidden object's page has its content again, because the query has no version of it.
 
+## Former members
+
+**Found by** a model's reading of the first fix, and then shown in a test.
+
+**Showed as** `ErrTooLarge` for a query with 512 KiB of members under a limit of 1 MiB, exactly if a former member was large
+(768 KiB, but not 8 bytes). A client that had joined after that member left, and may not read it, got the error too.
+
+**Cause.** A former member's copy stays for 2 s, so that its return needs no page. It counted towards the limit, but only
+members are checked against a watcher's rights.
+
+| option | verdict |
+|---|---|
+| Check the former members' rights too | The denial would be the same oracle, and name a key that no readable object refers to. Not built. |
+| Close their sources before failing | The check runs inside a loop over the subscribers that this would edit. Not built. |
+| Drop their bodies before failing | Chosen. Such a source is like a new one, and loads a page if it returns. |
+
+**Cost.** One pass over the sources, only where the query used to fail. Not timed.
+
+**Stays.** A former member still counts with 640 bytes and its key, whatever its size. The server's limit is shared by all
+queries, so `ErrOverloaded` depends on those of other clients anyway.
+
 ## Referents
 
 **Showed as** different referents for one read, depending on the size of a forbidden object (in the simulator).
@@ -38,5 +59,6 @@ objects. Two tests had expected the readable referents in that case; they now ex
 
 ## Tests
 
-`TestLimitsOfALiveQueryRevealNoForbiddenObject` and `TestHiddenObjectsTakeNoMemoryOfALiveQuery` in `internal/protocol/watch`, and
+`TestLimitsOfALiveQueryRevealNoForbiddenObject`, `TestHiddenObjectsTakeNoMemoryOfALiveQuery` and
+`TestFormerMemberDoesNotCountTowardsTheMemoryLimit` in `internal/protocol/watch`, and
 `TestReferentsDoNotDependOnAForbiddenObject` in the simulator.

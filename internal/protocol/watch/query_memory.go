@@ -18,8 +18,8 @@ func (q *liveQuery) addBacklogBytes(delta int) {
 	q.table.usedBytes += delta
 }
 
-// handleGrowth follows a new change or page. Past a limit it drops the changes, which new pages can replace, and
-// fails the query if that is not enough.
+// handleGrowth follows a new change or page. Past a limit it drops the changes and the bodies of former members, which
+// new pages can replace, and fails the query if that is not enough.
 func (q *liveQuery) handleGrowth(h *Hub) {
 	q.wakeWatchers(h)
 	if q.backlogBytes > maxBacklogBytes {
@@ -32,7 +32,11 @@ func (q *liveQuery) handleGrowth(h *Hub) {
 	if q.table.usedBytes > h.QueryBytes {
 		q.dropBacklogs(h)
 	}
-	if limit := min(maxQueryBytes, h.QueryBytes); q.copyBytes > limit {
+	limit := min(maxQueryBytes, h.QueryBytes)
+	if q.failure == nil && (q.copyBytes > limit || q.table.usedBytes > h.QueryBytes) {
+		q.dropSpareBodies(h)
+	}
+	if q.copyBytes > limit {
 		q.fail(h, wire.NewFailure(wire.Code_CODE_TOO_LARGE, "the live query needs more than %d bytes of the server's memory; give it a lower limit", limit))
 	} else if q.table.usedBytes > h.QueryBytes && q.failure == nil {
 		q.fail(h, h.buildOverloadFailure())
@@ -59,6 +63,18 @@ func (q *liveQuery) dropBacklogs(h *Hub) {
 	}
 	for _, s := range q.keySources {
 		if len(s.backlog) > 0 {
+			s.missChanges(h, s.target)
+		}
+	}
+}
+
+// dropSpareBodies keeps a failure from depending on the size of a former member, which a watcher may not read (A1).
+// The sources stay subscribed, because the caller may be iterating over subscribers.
+func (q *liveQuery) dropSpareBodies(h *Hub) {
+	for _, s := range q.keySources {
+		if s.selection != q.selection && len(s.item.Content) > 0 {
+			q.addCopyBytes(-len(s.item.Content))
+			s.item = &wire.Item{Key: s.target.text, Absent: true}
 			s.missChanges(h, s.target)
 		}
 	}

@@ -69,3 +69,52 @@ func TestHiddenObjectsTakeNoMemoryOfALiveQuery(t *testing.T) {
 	h.publishVersion("{a}3", h.pageValue, 3)
 	h.expectFrames(t, "1:consistent")
 }
+
+// The administrator's watch keeps the shared query open while its forbidden member leaves.
+func TestFormerMemberDoesNotCountTowardsTheMemoryLimit(t *testing.T) {
+	const administrator, restrictedClient, limitBytes = 1, 2, 1 << 20
+	for _, secretBytes := range []int{8, limitBytes * 3 / 4} {
+		h := newHarness(limitBytes)
+		h.CanRead = func(client uint32, key string) bool { return client == administrator || key != "{secret}" }
+		startWatch := func(client uint32) {
+			h.startWatch(client, &wire.WatchRequest{Query: &wire.LiveQuery{Roots: []string{"{a}"}, Depth: 1}})
+		}
+		version := uint64(1)
+		expectChild := func(key string, valueBytes int, clients ...uint32) {
+			t.Helper()
+			version++
+			h.frames, h.pageValue = nil, string(wire.Encode(&wire.Content{Value: make([]byte, valueBytes)}))
+			h.publishVersion("{a}", encodeChildReference(key), version)
+			for range 30 {
+				h.tick()
+			}
+			contentBytes := map[uint32]int{}
+			for _, frame := range h.frames {
+				if frame.Failure != nil {
+					t.Fatalf("with a former member of %d bytes, client %d got %v", secretBytes, frame.Id, frame.Failure)
+				}
+				h.HandleRequest(uint32(frame.Id), &wire.WatchRequest{Id: frame.Id, Position: frame.Position}) // large frames fill the window
+				if index := slices.IndexFunc(frame.Items, func(item *wire.Item) bool { return item.Key == key }); index >= 0 {
+					contentBytes[uint32(frame.Id)] = len(frame.Items[index].Content)
+				}
+			}
+			for _, client := range clients {
+				if contentBytes[client] != len(h.pageValue) {
+					t.Fatalf("at version %d, client %d got %d bytes of %s, expected %d", version, client, contentBytes[client], key, len(h.pageValue))
+				}
+			}
+		}
+		startWatch(administrator)
+		h.expectFrames(t, "1:{a}= 1:consistent")
+		expectChild("{secret}", secretBytes, administrator)
+		expectChild("{small}", 8, administrator)
+		startWatch(restrictedClient)
+		expectChild("{large}", limitBytes/2, administrator, restrictedClient)
+		h.CloseClient(restrictedClient)
+		expectChild("{secret}", secretBytes, administrator) // a released copy is loaded again
+		h.CloseClient(administrator)
+		if h.expectFrames(t, ""); h.CountQueryBytes() != 0 {
+			t.Fatalf("%d bytes remain after the last watch", h.CountQueryBytes())
+		}
+	}
+}
