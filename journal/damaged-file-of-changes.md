@@ -22,3 +22,8 @@
 - Checksums in memory end with the process, and take an overlapping writer's upload of the same name for damage.
 
 **Tests.** `TestWriterReplacesADamagedFileOfChanges`, `TestDamagedChangesThatHaveExpiredStayAndCauseAFullBackup`. `TestWriterReportsADamagedEncryptedFileOfChanges` is expected to fail.
+
+## An interrupted repair
+
+A model-run test of the fix sent SIGTERM after the report of the damage. The backup exited with 0 and "archived every commit so far", although a restore failed. The damage now counts against the archive until a scrub has finished.
+That script passes, and `TestArchiveCannotRestoreUntilADamagedFileIsReplaced` shows it. It costs nothing.

@@ -45,6 +45,15 @@ members are checked against a watcher's rights.
 **Stays.** A former member still counts with 640 bytes and its key, whatever its size. The server's limit is shared by all
 queries, so `ErrOverloaded` depends on those of other clients anyway.
 
+A model-run test of the first fix had recovered a forbidden object's exact size this way, on real servers. Its script passes now.
+
+## The items of a denied traversal
+
+**Found by** that test too. A traversal that reached a forbidden key returned the items that had arrived so far, which depends on whether the root's shard holds the forbidden object. That revealed its existence and its group.
+A function showed the same through its read limit, once its traversals were checked.
+
+**Fix.** Such a response has only its first item. **Cost.** A client with range rights reads the other levels itself, with a round trip for each; that was not timed. No tester has tried this fix, apart from the two scripts that showed the bug.
+
 ## Referents
 
 **Showed as** different referents for one read, depending on the size of a forbidden object (in the simulator).
@@ -61,4 +70,4 @@ objects. Two tests had expected the readable referents in that case; they now ex
 
 `TestLimitsOfALiveQueryRevealNoForbiddenObject`, `TestHiddenObjectsTakeNoMemoryOfALiveQuery` and
 `TestFormerMemberDoesNotCountTowardsTheMemoryLimit` in `internal/protocol/watch`, and
-`TestReferentsDoNotDependOnAForbiddenObject` in the simulator.
+`TestReferentsDoNotDependOnAForbiddenObject` and `TestTraversalDoesNotRevealTheShardOfAForbiddenObject` in the simulator.

@@ -14,11 +14,13 @@ type coverage struct {
 	missingThrough string
 	// damagedThrough ends the last damaged file whose changes have expired.
 	damagedThrough string
+	// repairingThrough ends the last damaged file of a scrub that has not finished.
+	repairingThrough string
 }
 
 // canRestore reports whether the archive has a full backup with no gap after it. Until then, its changes restore nothing.
 func (c coverage) canRestore() bool {
-	return c.lastFull != "" && c.lastFull >= max(c.skippedThrough, c.missingThrough, c.damagedThrough)
+	return c.lastFull != "" && c.lastFull >= max(c.skippedThrough, c.missingThrough, c.damagedThrough, c.repairingThrough)
 }
 
 type sharedCoverage struct {

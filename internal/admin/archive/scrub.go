@@ -33,6 +33,7 @@ func (w *Writer) scrubChanges(ctx context.Context) (fileCount int, _ error) {
 	for _, f := range files {
 		if start < f.cursor && f.after < f.cursor && !f.isEncrypted { // a restore reads no file without transactions
 			if _, err = w.Archive.readChanges(ctx, f); errors.Is(err, errDamagedChanges) {
+				w.coverage.update(func(c *coverage) { c.repairingThrough = max(c.repairingThrough, f.cursor) })
 				err = w.replaceDamagedChanges(ctx, f, lastFull)
 			}
 			if err != nil {
@@ -41,6 +42,7 @@ func (w *Writer) scrubChanges(ctx context.Context) (fileCount int, _ error) {
 			w.scrub.position = f.cursor
 		}
 	}
+	w.coverage.update(func(c *coverage) { c.repairingThrough = "" })
 	return 0, nil
 }
 

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"path/filepath"
 	"testing"
 	"time"
@@ -38,6 +39,21 @@ func TestWriterReplacesADamagedFileOfChanges(t *testing.T) {
 		if count := checkArchive(t, w); count > 0 || !w.coverage.get().canRestore() {
 			t.Errorf("after the repair, got %d reports and %+v, expected none and an archive that can restore", count, w.coverage.get())
 		}
+	}
+}
+
+func TestArchiveCannotRestoreUntilADamagedFileIsReplaced(t *testing.T) {
+	w := newDirectoryWriter(t)
+	writeFullBackup(t, w)
+	archiveNewCommit(t, w)
+	damageChangeFile(t, w.Archive, findLastChangeFile(t, w))
+	ctx, cancel := context.WithCancel(t.Context())
+	w.Report = func(string) { cancel() }
+	if _, err := w.scrubChanges(ctx); err == nil || w.coverage.get().canRestore() {
+		t.Errorf("an interrupted repair returned %v with %+v, expected an error and an archive that cannot restore", err, w.coverage.get())
+	}
+	if checkArchive(t, w); !w.coverage.get().canRestore() {
+		t.Errorf("got %+v after the repair, expected an archive that can restore", w.coverage.get())
 	}
 }
 

@@ -28,7 +28,8 @@ func (rs *readService) traverse(op *operation, request *wire.TraverseRequest) {
 func (rs *readService) continueTraversal(t *traversal) {
 	// These reads are not validated, and lack the transaction's writes, so only the client's own walk can be denied (A1).
 	if t.reachesUnreadableKey() {
-		t.finish(&wire.Response{Items: t.Items, Truncated: true})
+		// Which other items have arrived depends on the shard of the forbidden object.
+		t.finish(&wire.Response{Items: t.Items[:min(len(t.Items), 1)], Truncated: true})
 		return
 	}
 	keys, search := t.PlanRound()

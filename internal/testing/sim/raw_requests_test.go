@@ -175,3 +175,21 @@ func TestLockIsGrantedDespiteAnInflatedRoundTrip(t *testing.T) {
 		t.Errorf("the response has the failure %v, expected a grant", response.Failure)
 	}
 }
+
+func TestTraversalDoesNotRevealTheShardOfAForbiddenObject(t *testing.T) {
+	t.Parallel()
+	s := startSmallCluster(t, 1)
+	c, rootShard := s.connectRestrictedClient(), keyspace.FindShard("a/{t}/root", uint32(s.config.shardCount))
+	for _, shard := range []uint32{rootShard, (rootShard + 1) % uint32(s.config.shardCount)} {
+		forbidden := s.findKeyWithPrefix("b", shard)
+		s.mustCommit(t, func(tx *txn.Tx) error {
+			return errors.Join(tx.Put("a/{t}/root", nil, txn.Ref{Label: "x", Key: "a/{t}/child"}, txn.Ref{Label: "x", Key: forbidden}),
+				tx.Put("a/{t}/child", nil), tx.Put(forbidden, nil))
+		})
+		traverse := &wire.TraverseRequest{Keys: []string{"a/{t}/root"}, Depth: 1}
+		response := s.exchangeRequest(t, c, &wire.Request{Operation: &wire.Request_Traverse{Traverse: traverse}})
+		if len(response.Items) != 1 || response.Items[0].Key != "a/{t}/root" || !response.Truncated {
+			t.Errorf("with the forbidden object on shard %d, got %v, expected only the root", shard, response)
+		}
+	}
+}
