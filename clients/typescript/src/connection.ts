@@ -51,6 +51,8 @@ export class Connection {
   /** Takes each chunk of a large response. */
   downloads: DownloadHistory | undefined;
   isClosed = false;
+  /** What the server has last said of itself. */
+  isUnhealthy: boolean;
   /** The highest commit time in any response to the client, which all its connections share (H3). */
   clientTime = { highest: 0n };
   /** As of the last response. A batch then lists what each member changes. */
@@ -125,6 +127,7 @@ export class Connection {
   ) {
     this.cache = new Cache(options.cacheBytes ?? 32 << 20);
     this.#socket = socket;
+    this.isUnhealthy = welcome.isUnhealthySessionServer;
     this.#pingTimeoutMs = options.pingTimeoutMs ?? 2000;
     this.#clusterTime = welcome.time || 1n; // an attempt time is positive
     socket.onerror = socket.onclose = () => this.close();
@@ -230,6 +233,7 @@ export class Connection {
     }
     this.#clusterTime = batch.time || this.getClusterTime();
     this.#receivedAtMs = performance.now();
+    this.isUnhealthy = batch.isUnhealthySessionServer;
     for (const { highestCommitTime } of [...batch.responses, ...batch.watchFrames]) {
       if (highestCommitTime > this.clientTime.highest) this.clientTime.highest = highestCommitTime;
     }

@@ -40,8 +40,9 @@ export class DirectRoutes {
   /** Returns a connection to a healthy server at one of urls. It waits for each dial until that is dialTimeoutMs old. */
   async connectToAny(urls: string[], sessionServer: Connection, dialTimeoutMs: number, deadline: Deadline): Promise<Connection | undefined> {
     const servers = urls.map((url) => this.#openServer(url));
+    for (const { connection } of servers) if (connection?.isUnhealthy && !connection.isClosed) connection.sendPing(); // it may have recovered
     for (;;) {
-      const found = servers.map((server) => findUsableConnection(server, sessionServer)).find((connection) => connection?.welcome.isUnhealthySessionServer === false);
+      const found = servers.map((server) => findUsableConnection(server, sessionServer)).find((connection) => connection?.isUnhealthy === false);
       if (found || !servers.some((server) => server.isDialing && performance.now() - server.openedAtMs < dialTimeoutMs)) return found;
       await deadline.sleep(dialPollMs);
     }

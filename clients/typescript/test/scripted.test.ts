@@ -565,3 +565,31 @@ test("an update describes its indexed writes after a refused lock, and releases 
   assert.deepEqual([first!.content.length > 0, second!.content.length > 0, second!.indexing?.previous !== undefined], [false, true, true]);
   await waitUntil(() => releasedLocks.includes(2n));
 });
+
+test("a detour avoids a server that has become unhealthy since its connection opened", async (context) => {
+  const httpAddresses: string[] = [];
+  let requestCount = 0;
+  let unreachableAddresses: string[] = [];
+  let isCutOff = false;
+  const refuse = () => ({ failure: create(wire.FailureSchema, { code: wire.Code.UNAVAILABLE, unreachableReplicas: unreachableAddresses.map((httpAddress) => ({ httpAddress })) }) });
+  const sessionServer = await startServer(context, () => refuse, { httpAddresses });
+  let reportUnhealthy = async () => {};
+  const faulty = await startServer(context, (send, socket) => {
+    reportUnhealthy = async () => {
+      send({ isUnhealthySessionServer: true });
+      socket.ping();
+      await once(socket, "pong");
+    };
+    return (operation) => (isCutOff ? (requestCount++, refuse()) : answerRead(operation));
+  });
+  const healthy = await startServer(context, () => answerRead);
+  httpAddresses.push(sessionServer.address, faulty.address, healthy.address);
+  const client = await connect(context, sessionServer.address);
+  unreachableAddresses = [faulty.address];
+  await client.view((tx) => tx.get("first"));
+
+  [isCutOff, unreachableAddresses] = [true, [faulty.address, healthy.address]];
+  await reportUnhealthy();
+  await client.view((tx) => tx.get("second"));
+  assert.equal(requestCount, 0);
+});
