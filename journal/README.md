@@ -43,6 +43,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [One probe stalled for 11.7 s on 120 machines (open)](unexplained-stall.md)
 - [Every bug since 65449ab](bugs-since-65449ab.md)
 - [Promises that became weaker after 65449ab](weakened-promises.md)
+- [The last check](last-check.md)
 
 ## Commit path
 
@@ -620,6 +621,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [`callJson` threw "not committed" after a commit](call-json-threw-after-a-commit.md)
 - [A timer of a failed TypeScript nest could write](timer-of-a-failed-nest.md)
 - [A promise of Bluebird passed the check of a result](bluebird-promise-passed-the-result-check.md)
+- [TypeScript's detours alternated between two faulty servers](typescript-detour-to-a-faulty-server.md)
 
 ## Operation and interfaces
 

@@ -1,19 +1,19 @@
 # Every bug since 65449ab
 
 This lists each bug that was known at the release 65449ab, or found since, including those that a fix caused. A model that wrote none of the fixes took each verdict from the bug's journal file,
-and from whether its test is still expected to fail. It ran no reproduction again. Bugs with one cause or one fix may share a row, and the open part of a fixed bug has its own.
+and from whether its test is still expected to fail. The [last check](last-check.md) ran the reproductions again, and the model that directed the fixes added the verdicts after 4cedb934. Bugs with one cause or one fix may share a row, and the open part of a fixed bug has its own.
 
 | harm | fixed | tried and failed, or no fix possible | not reached | all |
 |---|--:|--:|--:|--:|
-| [Lost or doubled data](#lost-or-doubled-data) | 30 | 8 | 5 | 43 |
-| [Wrong answers](#wrong-answers) | 25 | 7 | 5 | 37 |
-| [Leaks and rights](#leaks-and-rights) | 12 | 2 | 6 | 20 |
-| [Outages and hangs](#outages-and-hangs) | 44 | 7 | 32 | 83 |
+| [Lost or doubled data](#lost-or-doubled-data) | 33 | 11 | 1 | 45 |
+| [Wrong answers](#wrong-answers) | 30 | 12 | 0 | 42 |
+| [Leaks and rights](#leaks-and-rights) | 20 | 4 | 0 | 24 |
+| [Outages and hangs](#outages-and-hangs) | 49 | 7 | 31 | 87 |
 | [Memory](#memory) | 4 | 4 | 3 | 11 |
-| [Needless refusals and overload](#needless-refusals-and-overload) | 17 | 10 | 11 | 38 |
+| [Needless refusals and overload](#needless-refusals-and-overload) | 20 | 11 | 11 | 42 |
 | [Slowness](#slowness) | 11 | 3 | 22 | 36 |
-| [Operation and status](#operation-and-status) | 18 | 2 | 13 | 33 |
-| **All** | **161** | **43** | **97** | **301** |
+| [Operation and status](#operation-and-status) | 25 | 2 | 9 | 36 |
+| **All** | **192** | **54** | **77** | **323** |
 
 - **Tried and failed:** an attempt after 65449ab is recorded. It was undone, or the bug remains in a milder form.
 - **No fix possible:** the file argues that two situations which need different results cannot be told apart, or that a released program has the bug.
@@ -53,7 +53,13 @@ and from whether its test is still expected to fail. It ran no reproduction agai
 | `import` and `schema set` reported success across an unplanned promotion. | [fixed](commands-across-an-unplanned-promotion.md) |
 | An import stored a row that the manual called a deletion. | [fixed](import-stored-the-exists-field.md) |
 | `ModifyJSON` ignored an assigned zero, or dropped the unread part of a copied value. | [fixed](modify-json-unread-values.md) |
-| A browser or curl repeats a commit without a key when its own connection closes. | [no fix possible](haproxy-made-clients-repeat-commits.md) |
+| A continuous backup does not notice a damaged file of changes. | [fixed](damaged-file-of-changes.md) |
+| A backup that was stopped during that repair reported success. | [fixed](damaged-file-of-changes.md#an-interrupted-repair) |
+| An import reported success after an abandoned promotion and a switch. | [fixed](commands-across-an-unplanned-promotion.md) |
+| A browser or curl repeats a commit without a key when its own connection closes. | [tried and failed](haproxy-made-clients-repeat-commits.md) |
+| A client writes to a new cluster that is not restored yet. | [tried and failed](backup-and-deployment-limits.md) |
+| A load balancer that lists a drill's copy sends writes to it. | [tried and failed](standby-limits-that-stay.md) |
+| In TypeScript, a promise behind a getter of a result is not found, so its writes can be dropped. | [tried and failed](result-check-ran-getters.md) |
 | A partly read value loses its unread part in a move to another object. | [no fix possible](modify-json-unread-values.md#a-move-to-another-object-or-before-putjson-open) |
 | Two promoted copies of a lost primary both serve. | [no fix possible](standby-limits-that-stay.md) |
 | An unplanned promotion loses its lag, and the former primary commits until it is fenced. | [no fix possible](standby-limits-that-stay.md) |
@@ -61,11 +67,7 @@ and from whether its test is still expected to fail. It ran no reproduction agai
 | Released programs of b69ded6 drop annotations during the upgrade, and ignore terms. | [no fix possible](admitted-limits-that-stay.md) |
 | The backup command of b69ded6 omits roles and schemas after the upgrade. | [no fix possible](backup-and-deployment-limits.md) |
 | A drill's copy that is promoted while production is unreachable fences it later. | [no fix possible](restored-cluster-without-a-fence.md) |
-| A client writes to a new cluster that is not restored yet. | [not reached](backup-and-deployment-limits.md) |
-| A load balancer that lists a drill's copy sends writes to it. | [not reached](standby-limits-that-stay.md) |
-| A switch deletes the feed under a reader with its own cursor, which then gets an error. | [not reached](standby-limits-that-stay.md) |
-| A continuous backup does not notice a damaged file of changes. | [not reached](backup-and-deployment-limits.md) |
-| In TypeScript, a promise behind a getter of a result is not found, so its writes can be dropped. | [not reached](result-check-ran-getters.md) |
+| It still does not if the file is encrypted, or precedes the last full backup. | [not reached](damaged-file-of-changes.md) |
 
 ## Wrong answers
 
@@ -95,19 +97,24 @@ and from whether its test is still expected to fail. It ran no reproduction agai
 | An HTTP traversal was denied for a key beyond its limit. | [fixed](traversal-denied-beyond-its-limit.md) |
 | An unreleased resumption of watches could show half of a transaction, or miss changes. | [fixed](watches-at-a-new-leader.md#a-wrong-frame-on-the-way) |
 | The sequencer kept keys in a released buffer. | [fixed](call-batches-kept-too-much.md) |
+| Python missed a signal handler that had uninstalled itself. | [fixed](python-swallowed-a-signal.md) |
+| A fix made Python pass on an exception from inconsistent reads. It is undone. | [fixed](python-swallowed-a-signal.md) |
+| A worker that is still downloading 7.5 s after a failover loses its lease. | [fixed](slow-download-outlasts-the-lease.md#after-a-failover) |
+| The upgrade ended the stored page cursors of rebuilt indexes. | [fixed](upgrade-ended-page-cursors.md) |
+| Different lone surrogates compare equal under a schema. | [fixed](schemas-misjudged-values.md) |
 | The list called an index suspended 0.1 s before it was. | [fixed](suspension-is-listed-early.md) |
 | A function's package-level counter or constant seed repeats its IDs. | [tried and failed](package-level-counters.md) |
 | `ModifyJSON` keeps an unknown name when its nonzero value is assigned. | [tried and failed](modify-json-unread-values.md) |
-| Python misses a signal handler that hides its frame and uninstalls itself. | [tried and failed](python-swallowed-a-signal.md) |
+| Python misses a signal handler that overwrites its frame argument. | [tried and failed](python-swallowed-a-signal.md) |
+| Over HTTP and gRPC, a slow download of a batch outlasts its lease. | [tried and failed](slow-download-outlasts-the-lease.md#over-http-and-grpc-open) |
+| An unwritten object has its lower version again after a switch back. | [tried and failed](numbers-across-promotions.md#what-remains) |
+| Until its replacement is built, a `:nocase` index can order Cherokee values wrongly. | [tried and failed](migration-of-defective-indexes.md) |
 | `ModifyJSON` stores `false` or `0` over absent and null members. | [no fix possible](modify-json-unread-values.md) |
 | A browser's timer, or an event listener, of a failed `nest` can write. | [no fix possible](timer-of-a-failed-nest.md) |
 | A paused worker of a consumer acts after it has lost its lease. | [no fix possible](weakened-promises.md#the-limits) |
 | A majority that is cut off runs a replaced function, and honours revoked credentials. | [no fix possible](rights-of-a-cut-off-server.md) |
-| A worker that is still downloading 7.5 s after a failover loses its lease. | [not reached](weakened-promises.md#the-limits) |
-| Different lone surrogates compare equal under a schema. | [not reached](schemas-misjudged-values.md) |
-| An unwritten object has its lower version again after a switch back. | [not reached](numbers-across-promotions.md#what-remains) |
-| After a promotion with a slow clock, new cursors may sort before lost ones. | [not reached](numbers-across-promotions.md#what-remains) |
-| Until its replacement is built, a `:nocase` index can order Cherokee values wrongly. | [not reached](migration-of-defective-indexes.md) |
+| It still ends those of a `:nocase` index at a position whose order the rebuild may change. | [no fix possible](upgrade-ended-page-cursors.md) |
+| After a promotion with a slow clock, new cursors may sort before lost ones. | [no fix possible](numbers-across-promotions.md#what-remains) |
 
 ## Leaks and rights
 
@@ -125,14 +132,18 @@ and from whether its test is still expected to fail. It ran no reproduction agai
 | Deleted values stayed in the registry of indexes. | [fixed](deleted-values-in-the-registry.md) |
 | Pebble's manifests kept erased keys. | [fixed](manifest-kept-erased-keys.md) |
 | Each Kubernetes node got every server's private key. | [fixed](kubernetes-keys.md) |
+| A function with its caller's rights could scan a forbidden prefix. | [fixed](function-used-forbidden-data.md) |
+| Its errors revealed forbidden indexes and values. | [fixed](function-used-forbidden-data.md) |
+| The limits of a live traversal revealed the size of forbidden members. | [fixed](limits-counted-forbidden-objects.md) |
+| They also counted hidden objects. | [fixed](limits-counted-forbidden-objects.md) |
+| They also counted former members. | [fixed](limits-counted-forbidden-objects.md#former-members) |
+| The referents of a read revealed a forbidden object's size. | [fixed](limits-counted-forbidden-objects.md#referents) |
+| A denied traversal revealed a forbidden object's existence and group. | [fixed](limits-counted-forbidden-objects.md#the-items-of-a-denied-traversal) |
+| Versions on Google Cloud Storage were not listed. The fix is tested only on a mock. | [fixed](object-lock-kept-every-change.md#google-cloud-storage) |
+| A revoked administrator can promote a fenced cluster. | [tried and failed](standby-limits-that-stay.md) |
 | A range right leaks by timing that a key is being written. | [no fix possible](four-limits-of-rights-and-content.md) |
 | A flood of connections can delay new ones. | [no fix possible](admitted-limits-that-stay.md) |
-| A revoked administrator can promote a fenced cluster. | [not reached](standby-limits-that-stay.md) |
-| Revocations and changes of roles fail while the metadata's shard is down. | [not reached](admitted-limits-that-stay.md)\* |
-| A reader can delay each write of a key by seconds. | [not reached](four-limits-of-rights-and-content.md) |
-| An annotation is unverified, and every reader of one of its keys sees it. | [not reached](four-limits-of-rights-and-content.md) |
-| Another principal with a pending call's text can abort it. | [not reached](another-principal-resolved-a-result.md) |
-| On Google Cloud Storage, deleted values can outlive `--keep`. | [not reached](object-lock-kept-every-change.md) |
+| On Google Cloud Storage, soft delete keeps values beyond `--keep`. | [no fix possible](object-lock-kept-every-change.md) |
 
 ## Outages and hangs
 
@@ -182,6 +193,11 @@ and from whether its test is still expected to fail. It ran no reproduction agai
 | A follower did not find a standby whose servers were replaced. | [fixed](follower-lost-a-replaced-standby.md) |
 | One transaction of adds stopped a standby. | [fixed](adds-to-large-objects.md) |
 | Two legal writes stopped a standby for good. | [fixed](merged-writes-stopped-a-standby.md) |
+| A second run's coordinator could end the retention of a wide attempt's record. | [fixed](second-run-ended-a-retention.md) |
+| A call failed at the start of a split, although one part had its majorities. | [fixed](call-failed-at-the-start-of-a-split.md) |
+| A drain sent replicas to a stalled disk, and hung. | [fixed](stalled-disk-in-drains-and-elections.md) |
+| A fix let a function with large counts escape its time limit. | [fixed](paused-call-is-too-large.md) |
+| The refusal of a write with too many index entries came after its client had given up. | [fixed](write-of-many-entries-never-commits.md) |
 | On saturated servers, a view fails as unavailable after 8 to 11 s instead of 4. It was up to 39. | [tried and failed](view-outlasts-the-outage-limit.md) |
 | A view of 100,000 objects fails on starved cores. | [tried and failed](large-view-on-starved-cores.md) |
 | A write of very many index entries causes the elections that abort it. | [tried and failed](write-of-many-entries-never-commits.md) |
@@ -192,7 +208,6 @@ and from whether its test is still expected to fail. It ran no reproduction agai
 | A pending batch locks shards that share no transaction with the lost one. | [not reached](pending-batch-locks-other-shards.md)\* |
 | Transactions that were queued behind a pending attempt keep their locks. | [not reached](locks-behind-a-pending-attempt.md)\* |
 | Without its coordinator, a wide attempt stays locked although a healthy shard could abort it. | [not reached](weakened-promises.md) |
-| A second run's coordinator can end the retention of a wide attempt's record. This is from reading. | [not reached](weakened-promises.md#the-model-of-wide-attempts) |
 | A silent leader extends the wait of 4 s by 2 s, and scans, queries and commits do not limit such waits. | [not reached](weakened-promises.md) |
 | A shard whose quorum needs an emptied server waits for the copy of its change log. | [not reached](weakened-promises.md#the-limits) |
 | One shard without a quorum stalls the whole feed, the backup and the standby. | [not reached](change-feed.md) |
@@ -206,7 +221,7 @@ and from whether its test is still expected to fail. It ran no reproduction agai
 | Two silent servers use up a short Python timeout. | [not reached](python-two-paused-servers.md) |
 | A Python view of 20 busy sums starves. | [not reached](python-view-starves.md) |
 | After a crash under load, the replay takes 11 s or more. | [not reached](replay-time.md) |
-| Five servers with 16,384 shards take 31 s to start. | [not reached](shard-count.md)\* |
+| Five servers with 16,384 shards take 31 to 58 s to start. | [not reached](shard-count.md)\* |
 | While 45 servers join on three cores, most shards are unavailable at times. | [not reached](starved-servers.md) |
 | A commit on thousands of shards is retried for seconds during handovers. | [not reached](commit-on-thousands-of-shards.md) |
 | A request that names more bytes than a leader reads in 2 s is retried until its deadline. | [not reached](validation-pins-contents.md) |
@@ -236,7 +251,7 @@ and from whether its test is still expected to fail. It ran no reproduction agai
 | Slow HTTP callers can exceed a small `--memory`. | [tried and failed](slow-clients-blocked-others.md#still-open) |
 | Several kinds of large load together reach 1.6 times 256 MiB. | [not reached](independent-tests-of-hangs-and-memory.md#the-fixes) |
 | A leader's subscriptions have no bound. | [not reached](subscriptions-of-a-leader-have-no-bound.md) |
-| With 256 MiB, 5,000 HTTP connections commit a seventh of their rate. | [not reached](scheduler.md) |
+| With 256 MiB, 5,000 HTTP connections commit a seventh of their rate or less. | [not reached](scheduler.md) |
 
 ## Needless refusals and overload
 
@@ -258,6 +273,9 @@ and from whether its test is still expected to fail. It ran no reproduction agai
 | The new shares of memory let slow clients block others. | [fixed](slow-clients-blocked-others.md) |
 | With only a read right, Python could not call a function. | [fixed](python-reader-could-not-call.md) |
 | Python repeated a request of over 32 MiB. | [fixed](python-repeated-an-oversized-request.md) |
+| After a saturation, a stall and a lost shard, a client refuses healthy updates. | [fixed](view-outlasts-the-outage-limit.md) |
+| A long upload could not wait for memory. | [fixed](slow-clients-blocked-others.md#long-uploads) |
+| One reader could fill the table of consumers. | [fixed](one-reader-filled-the-consumer-table.md) |
 | A call on a paused server failed as too large. | [fixed](paused-call-is-too-large.md) |
 | An overload keeps under 85% of the capacity, and its first refusals take a second or more. | [tried and failed](slow-first-refusals.md) |
 | Hundreds of small clients get some refusals only late. | [tried and failed](slow-first-refusals.md#open) |
@@ -267,11 +285,12 @@ and from whether its test is still expected to fail. It ran no reproduction agai
 | A warm-up has up to 1,000 refusals, or 7,500 after an import. It had up to 127,000. | [tried and failed](warm-up-refusals.md) |
 | Admission holds a large cluster below its capacity. | [tried and failed](conflicts-as-congestion.md) |
 | A saturated session server with most requests limits all transactions. | [tried and failed](slow-server-limits-all-transactions.md#limits) |
-| A fix made idle servers refuse some transactions while a round trip rises. | [tried and failed](view-outlasts-the-outage-limit.md#open) |
+| A fix made idle servers refuse some transactions while a round trip rises. It remains above 64 running transactions. | [tried and failed](view-outlasts-the-outage-limit.md#open) |
+| A fix lets about 20 slow HTTP readers delay other large reads. | [tried and failed](slow-clients-blocked-others.md#many-slow-readers-tried-and-undone) |
 | A correct work queue that a failed `nest` has started fails its update. | [no fix possible](timer-of-a-failed-nest.md) |
-| A fix lets about 20 slow HTTP readers delay other large reads. | [not reached](slow-clients-blocked-others.md#still-open) |
 | A fix refuses a pool of workers for up to 10 s after an overload. | [not reached](slow-first-refusals.md) |
-| After a saturation, a stall and a lost shard, a client refuses healthy updates. | [not reached](independent-tests-of-hangs-and-memory.md#the-fixes) |
+| Slow HTTP watchers delay other large watches. | [not reached](slow-clients-blocked-others.md#still-open) |
+| Four principals still can, and a full table slows deliveries. | [not reached](one-reader-filled-the-consumer-table.md) |
 | With long timeouts, a lasting overload is refused only once its queue is very long. | [not reached](weakened-promises.md#the-limits) |
 | By default, calls with large writes are refused only after 1.5 s. | [not reached](eased-tests-of-the-release.md#overload) |
 | The first refusals of an overloaded hot object take up to 2.6 s. | [not reached](eased-tests-of-the-release.md#overload) |
@@ -342,27 +361,32 @@ and from whether its test is still expected to fail. It ran no reproduction agai
 | Empty pages of a listing counted as a stall. | [fixed](empty-pages-counted-as-a-stall.md) |
 | One row that a schema refused ended an import. | [fixed](import-ended-at-a-refused-row.md) |
 | An HTTP call panicked on a failed patch. | [fixed](http-call-panicked-on-a-failed-patch.md) |
+| A continuous backup does not report a lost file with only a time marker. | [fixed](backup-and-deployment-limits.md) |
+| A stored `meta/core` schema with a cycle refuses every write. | [fixed](schemas-misjudged-values.md) |
+| An import that swaps unique values through a deletion is refused. | [fixed](open-bugs-of-imports-and-upgrades.md) |
+| An interrupted demo waited minutes for dead servers. | [fixed](interrupted-demo-waited-for-dead-servers.md) |
+| `status` called an outage an election, and a stalled server unreachable after a `forget`. | [fixed](stalled-disk-in-drains-and-elections.md) |
+| A fix broke the manual's way to run a command in Kubernetes. | [fixed](kubernetes-keys.md) |
 | A server that missed an `unrevoke` called the name revoked. | [fixed](missed-unrevoke.md) |
+| Only the log says that too much metadata blocks an upgrade. | [fixed](open-bugs-of-imports-and-upgrades.md) |
 | On Kubernetes, renewed certificates needed a restart. | [fixed](kubernetes-keys.md) |
 | A copy of an archive at the same path on another machine shares its consumer. | [no fix possible](copied-archive-shared-its-consumer.md) |
 | Malformed content of an early release fails scans until it is overwritten. | [no fix possible](four-limits-of-rights-and-content.md) |
 | `--as-of` refuses a time within any shard's outage of over 9 s. | [not reached](weakened-promises.md) |
 | A cursor can expire for a time marker alone. | [not reached](changes-as-replica-state.md) |
 | A killed backup at another mount point leaves its consumer. | [not reached](orphan-consumer-of-overlapping-writers.md) |
-| A continuous backup does not report a lost file with only a time marker. | [not reached](backup-and-deployment-limits.md) |
-| A stored `meta/core` schema with a cycle refuses every write. | [not reached](schemas-misjudged-values.md) |
 | An import with rights to a prefix causes denied requests. | [not reached](open-bugs-of-imports-and-upgrades.md) |
-| An import that swaps unique values through a deletion is refused. | [not reached](open-bugs-of-imports-and-upgrades.md) |
+| An import that exchanges unique values among over 1,024 keys is refused. | [not reached](open-bugs-of-imports-and-upgrades.md) |
 | A directory of 141b739 is migrated although no member answers. | [not reached](open-bugs-of-imports-and-upgrades.md) |
-| Only the log says that too much metadata blocks an upgrade. | [not reached](open-bugs-of-imports-and-upgrades.md) |
 | `can-stop` counts a hung disk for 5 s, and while its server is idle. | [not reached](hung-disk-counts-as-working.md) |
 | With more than F invalid certificates, a drain waits. | [not reached](expired-certificate-stops-the-controller.md) |
 | A function with protobuf and `net/http` no longer loads with 256 MiB. | [not reached](eased-tests-of-the-release.md#tests-that-ci-skips) |
-| A stored function whose `init` reads the clock fails after the upgrade from b69ded6. | [not reached](seeded-generators-in-functions.md) |
 
 ## Not counted
 
 - Faults of tests and benchmarks. [The eased tests](eased-tests-of-the-release.md) and [the flaky ones](flaky-tests.md) have their own lists, and two older reproductions' set-ups no longer work.
 - [Missed targets](targets.md) of speed, and the [limits](weakened-promises.md#the-limits) that are no bugs.
+- Six entries that proved to break no promise, and that the manual states: a [reader's delay of writes and unverified annotations](four-limits-of-rights-and-content.md), [revocations without the metadata's shard](admitted-limits-that-stay.md),
+  [aborting a pending call by its text](another-principal-resolved-a-result.md), [a reader's own cursor in a switch](standby-limits-that-stay.md), and [an `init` that reads the clock](seeded-generators-in-functions.md).
 - Deliberate refusals that replaced a wrong result: of a value that an index cannot represent, of a nested member that `ModifyJSON` would drop, and of an acknowledgement [through a pipe](consumer-pipe.md).
 - Leads that no test has confirmed, at the ends of [two](independent-tests-of-cluster-version-4.md#leads-that-nobody-has-followed) [reports](independent-tests-of-hangs-and-memory.md#leads), and the unmeasured cost of metadata on 1,000 servers.

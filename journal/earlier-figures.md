@@ -667,3 +667,20 @@ Each server has 100 commits a second. One in ten is on three shards, and the oth
 | per server and shard, at the first start | 3.7, 0.5, 112 | 3.5, 0.4, 99 |
 
 With the default 1,024 shards, no data and 600 commits a second, five simulated servers grew to 1,000 in 12 s. The p99 was 6.1 ms before and 6.5 ms meanwhile, and the slowest commit took 21 ms.
+
+## Against PostgreSQL at 1d2adedc
+
+Commit 1d2adedc, which lacks the later fixes of locks, admission and memory. Five servers had 16 cores and the driver 12, with the small fleet and equally hot depots.
+A figure is the median (range) of three alternating runs of 8 s, on new clusters. qgraph's CPU includes the spinning of its helper threads.
+
+| | in flight | txn/s | p50 | p99 | CPU | client CPU |
+|---|--:|--:|--:|--:|--:|--:|
+| **qgraph**, plain code | 96 | 36,767 (34,747-37,062) | 2.4 | 5.9 (5.8-6.2) | 394 | 170 |
+| | 128 | 41,546 (40,002-41,831) | 2.9 | 6.8 (6.7-7.3) | 348 | 161 |
+| **qgraph**, `Call` | 64 | 27,014 (22,976-28,090) | 2.1 | 5.8 (5.5-7.2) | 564 | 97 |
+| PostgreSQL, row locks | 64 | 16,862 (16,637-16,933) | 3.5 | 7.3 (7.3-7.7) | 634 | 246 |
+
+```sh
+DRIVER_CPUS=16-27 bench/compare.sh -workload regional -duration 8s -settle-timeout 3s -initial-warm-up 7s \
+  -systems qgraph,postgresql -levels plain=96,128 -levels Call=64 -levels 'row locks=64'
+```
