@@ -8,12 +8,12 @@ and from whether its test is still expected to fail. The [last check](last-check
 | [Lost or doubled data](#lost-or-doubled-data) | 33 | 11 | 1 | 45 |
 | [Wrong answers](#wrong-answers) | 30 | 12 | 0 | 42 |
 | [Leaks and rights](#leaks-and-rights) | 20 | 4 | 0 | 24 |
-| [Outages and hangs](#outages-and-hangs) | 49 | 7 | 31 | 87 |
+| [Outages and hangs](#outages-and-hangs) | 50 | 7 | 31 | 88 |
 | [Memory](#memory) | 4 | 4 | 3 | 11 |
-| [Needless refusals and overload](#needless-refusals-and-overload) | 20 | 11 | 11 | 42 |
+| [Needless refusals and overload](#needless-refusals-and-overload) | 20 | 11 | 12 | 43 |
 | [Slowness](#slowness) | 11 | 3 | 22 | 36 |
 | [Operation and status](#operation-and-status) | 25 | 2 | 9 | 36 |
-| **All** | **192** | **54** | **77** | **323** |
+| **All** | **193** | **54** | **78** | **325** |
 
 - **Tried and failed:** an attempt after 65449ab is recorded. It was undone, or the bug remains in a milder form.
 - **No fix possible:** the file argues that two situations which need different results cannot be told apart, or that a released program has the bug.
@@ -194,6 +194,7 @@ and from whether its test is still expected to fail. The [last check](last-check
 | One transaction of adds stopped a standby. | [fixed](adds-to-large-objects.md) |
 | Two legal writes stopped a standby for good. | [fixed](merged-writes-stopped-a-standby.md) |
 | A second run's coordinator could end the retention of a wide attempt's record. | [fixed](second-run-ended-a-retention.md) |
+| With two faulty servers, TypeScript's detours alternated between them, and transactions failed. | [fixed](typescript-detour-to-a-faulty-server.md) |
 | A call failed at the start of a split, although one part had its majorities. | [fixed](call-failed-at-the-start-of-a-split.md) |
 | A drain sent replicas to a stalled disk, and hung. | [fixed](stalled-disk-in-drains-and-elections.md) |
 | A fix let a function with large counts escape its time limit. | [fixed](paused-call-is-too-large.md) |
@@ -289,6 +290,7 @@ and from whether its test is still expected to fail. The [last check](last-check
 | A fix lets about 20 slow HTTP readers delay other large reads. | [tried and failed](slow-clients-blocked-others.md#many-slow-readers-tried-and-undone) |
 | A correct work queue that a failed `nest` has started fails its update. | [no fix possible](timer-of-a-failed-nest.md) |
 | A fix refuses a pool of workers for up to 10 s after an overload. | [not reached](slow-first-refusals.md) |
+| Probably since a fix, TypeScript serves half as many views in an overload with stalls. | [not reached](last-check.md#leads) |
 | Slow HTTP watchers delay other large watches. | [not reached](slow-clients-blocked-others.md#still-open) |
 | Four principals still can, and a full table slows deliveries. | [not reached](one-reader-filled-the-consumer-table.md) |
 | With long timeouts, a lasting overload is refused only once its queue is very long. | [not reached](weakened-promises.md#the-limits) |
