@@ -449,6 +449,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [Servers whose hosts take half of their CPU](starvation-by-the-host.md)
 - [A starved server kept its sessions while all others were on probation](starved-server-kept-its-sessions.md)
 - [A commit of 15 MiB causes elections on slow processors (open)](large-commit-causes-elections.md)
+- [A split soon after an isolation fails transactions (open)](split-soon-after-an-isolation.md)
 
 ## Damage and lost servers
 
@@ -477,6 +478,7 @@ Each file records one decision or one bug: the problem, the options with their n
 - [A truncated table ended its server](truncated-table.md)
 - [The survivor of two clones was ready before it voted again](surviving-clone-was-ready-too-early.md)
 - [A drain and `status` ignored a known stall of a disk](stalled-disk-in-drains-and-elections.md)
+- [`forget` raced with a move, and left a shard without a quorum](forget-raced-with-a-move.md)
 
 ## Placement, zones and growth
 

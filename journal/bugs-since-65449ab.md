@@ -8,12 +8,12 @@ and from whether its test is still expected to fail. The [last check](last-check
 | [Lost or doubled data](#lost-or-doubled-data) | 33 | 11 | 1 | 45 |
 | [Wrong answers](#wrong-answers) | 30 | 12 | 0 | 42 |
 | [Leaks and rights](#leaks-and-rights) | 20 | 4 | 0 | 24 |
-| [Outages and hangs](#outages-and-hangs) | 50 | 7 | 31 | 88 |
+| [Outages and hangs](#outages-and-hangs) | 51 | 7 | 32 | 90 |
 | [Memory](#memory) | 4 | 4 | 3 | 11 |
 | [Needless refusals and overload](#needless-refusals-and-overload) | 20 | 11 | 12 | 43 |
 | [Slowness](#slowness) | 11 | 3 | 22 | 36 |
 | [Operation and status](#operation-and-status) | 25 | 2 | 9 | 36 |
-| **All** | **193** | **54** | **78** | **325** |
+| **All** | **194** | **54** | **79** | **327** |
 
 - **Tried and failed:** an attempt after 65449ab is recorded. It was undone, or the bug remains in a milder form.
 - **No fix possible:** the file argues that two situations which need different results cannot be told apart, or that a released program has the bug.
@@ -195,6 +195,7 @@ and from whether its test is still expected to fail. The [last check](last-check
 | Two legal writes stopped a standby for good. | [fixed](merged-writes-stopped-a-standby.md) |
 | A second run's coordinator could end the retention of a wide attempt's record. | [fixed](second-run-ended-a-retention.md) |
 | With two faulty servers, TypeScript's detours alternated between them, and transactions failed. | [fixed](typescript-detour-to-a-faulty-server.md) |
+| `cluster forget` raced with a move, and left a shard without a quorum. | [fixed](forget-raced-with-a-move.md) |
 | A call failed at the start of a split, although one part had its majorities. | [fixed](call-failed-at-the-start-of-a-split.md) |
 | A drain sent replicas to a stalled disk, and hung. | [fixed](stalled-disk-in-drains-and-elections.md) |
 | A fix let a function with large counts escape its time limit. | [fixed](paused-call-is-too-large.md) |
@@ -209,6 +210,7 @@ and from whether its test is still expected to fail. The [last check](last-check
 | A pending batch locks shards that share no transaction with the lost one. | [not reached](pending-batch-locks-other-shards.md)\* |
 | Transactions that were queued behind a pending attempt keep their locks. | [not reached](locks-behind-a-pending-attempt.md)\* |
 | Without its coordinator, a wide attempt stays locked although a healthy shard could abort it. | [not reached](weakened-promises.md) |
+| A split within 10 s of an isolation fails transactions. | [not reached](split-soon-after-an-isolation.md) |
 | A silent leader extends the wait of 4 s by 2 s, and scans, queries and commits do not limit such waits. | [not reached](weakened-promises.md) |
 | A shard whose quorum needs an emptied server waits for the copy of its change log. | [not reached](weakened-promises.md#the-limits) |
 | One shard without a quorum stalls the whole feed, the backup and the standby. | [not reached](change-feed.md) |

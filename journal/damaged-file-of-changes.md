@@ -26,4 +26,4 @@
 ## An interrupted repair
 
 A model-run test of the fix sent SIGTERM after the report of the damage. The backup exited with 0 and "archived every commit so far", although a restore failed. The damage now counts against the archive until a scrub has finished.
-That script passes, and `TestArchiveCannotRestoreUntilADamagedFileIsReplaced` shows it. It costs nothing.
+That script passes, and `TestArchiveCannotRestoreUntilADamagedFileIsReplaced` shows it. The exit's message misleadingly names an incomplete full backup. By reading, a stop after the repair, but within the same scrub, also exits with 1.

@@ -52,7 +52,8 @@ A model-run test of the first fix had recovered a forbidden object's exact size 
 **Found by** that test too. A traversal that reached a forbidden key returned the items that had arrived so far, which depends on whether the root's shard holds the forbidden object. That revealed its existence and its group.
 A function showed the same through its read limit, once its traversals were checked.
 
-**Fix.** Such a response has only its first item. **Cost.** A client with range rights reads the other levels itself, with a round trip for each; that was not timed. No tester has tried this fix, apart from the two scripts that showed the bug.
+**Fix.** Such a response has only its first item. **Cost.** A client with range rights reads the other levels itself, with a round trip for each. In three alternating runs with 1 ms of latency on a busy machine, 30 levels before a range's object took 114 to 265 ms instead of 18 to 100,
+and a tree of 1,366 objects 85 to 93 instead of 58 to 63. Traversals under one kind of right were no slower.
 
 ## Referents
 

@@ -142,8 +142,9 @@ func checkQuorums(layout *wire.Layout, forgotten *wire.ServerInfo, reports map[u
 
 func checkShardQuorum(layout *wire.Layout, forgotten *wire.ServerInfo, number int, shard shardview.Shard) error {
 	isKnown := shard.IsConfigurationKnown(forgotten.Id)
-	// A shard without a leader may have begun a move of which only a silent voter has the entry.
-	if shard.Leader == 0 && (!isKnown || slices.ContainsFunc(shard.ListNewestVoters(), shard.IsSilent)) {
+	// A leader may move to the desired set before it learns of forgotten. A shard without one may have begun a move of
+	// which only a silent voter has the entry.
+	if shard.Leader != 0 || !isKnown || slices.ContainsFunc(shard.ListNewestVoters(), shard.IsSilent) {
 		lost := slices.DeleteFunc(slices.Clone(shard.Desired), func(id uint32) bool { return !layout.IsForgotten(id) })
 		if err := checkLostCount(layout, forgotten, number, lost); err != nil {
 			return err

@@ -31,6 +31,9 @@ func TestForgetNeedsAMajorityOfTheNewestConfiguration(t *testing.T) {
 	joint.Configuration.Outgoing = current.Configuration.Voters
 	deposed := stale.CloneVT()
 	deposed.IsLeader = true
+	moving := newReplica(2, 10, 1, 5, 6)
+	movingLeader := moving.CloneVT()
+	movingLeader.IsLeader = true
 	damaged, lagging := current.CloneVT(), newReplica(2, 3, 4, 5, 6)
 	damaged.IsDamaged, damaged.AppliedIndex = true, 9
 	type replicas = map[uint32]*wire.ReplicaStatus
@@ -51,6 +54,10 @@ func TestForgetNeedsAMajorityOfTheNewestConfiguration(t *testing.T) {
 			replicas: replicas{1: newReplica(1, 5, 1, 2, 3)}, silent: []uint32{5, 6}, expected: deferred,
 		},
 		"an emptied voter hides a later configuration": {replicas: replicas{5: newReplica(1, 5, 1, 5, 6)}, expected: deferred},
+		"a leader is about to add it":                  {replicas: replicas{1: movingLeader, 5: moving, 6: moving}, expected: accepted},
+		"a leader is about to add it beside a forgotten voter": {
+			replicas: replicas{1: movingLeader, 5: moving}, forgotten: []uint32{6}, expected: refused,
+		},
 
 		"a deposed leader answers":            {replicas: replicas{1: deposed, 2: stale, 5: current}, expected: refused},
 		"the undamaged copy is current":       {replicas: replicas{5: damaged, 6: current}, expected: accepted},

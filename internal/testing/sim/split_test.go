@@ -1,9 +1,14 @@
 package sim
 
 import (
+	"cmp"
+	"errors"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // The client reaches all servers. Each shard has a majority in one of the two parts.
@@ -37,4 +42,51 @@ func TestClientCommitsInBothPartsOfASplit(t *testing.T) {
 			s.failf("the client changed its session server, and so lost its cache")
 		}
 	}}.run(t)
+}
+
+// The client has found the servers of one part unhealthy, and closed its connections to them.
+func TestClientCommitsInASplitSoonAfterAnIsolation(t *testing.T) {
+	t.Parallel()
+	runSplit := func(delay time.Duration) error {
+		return scenario{configure: configureRing(9), script: func(s *simulation) {
+			s.isInjectingFaults = false
+			const isolationTime = 3 * time.Second
+			part := s.servers[:4]
+			c := s.addClient(0)
+			probeShards := func() (lastErr error) {
+				probes := s.startTask(func(t *task) {
+					for _, shard := range s.listShards() {
+						lastErr = cmp.Or(s.runProbe(&caller{client: c, task: t}, []string{s.findKey(shard)}, false), lastErr)
+					}
+				})
+				for !probes.isFinished {
+					s.runFor(pollInterval)
+				}
+				return lastErr
+			}
+			for _, isolated := range part {
+				for _, other := range s.listOtherServers(isolated) {
+					s.blockLink(isolated.id, other.id, isolationTime, false)
+					s.blockLink(other.id, isolated.id, isolationTime, false)
+				}
+			}
+			endedAt := s.now + isolationTime
+			s.runFor(time.Second)
+			_ = probeShards() // some shards have no majority
+			s.runFor(max(endedAt-s.now, 0) + delay)
+			s.cutLinksOf(part, func(from, to *server) bool { return slices.Contains(part, from) == slices.Contains(part, to) })
+			s.runFor(3 * time.Second)
+			if err := probeShards(); err != nil {
+				s.failf("a transaction on one shard returned: %w", err)
+			}
+		}}.runSeed(1, nil).Err
+	}
+	if err := runSplit(15 * time.Second); err != nil {
+		t.Fatalf("long after the isolation: %v", err)
+	}
+	err := runSplit(time.Second)
+	if err != nil && !errors.Is(err, txn.ErrUnavailable) {
+		t.Fatal(err)
+	}
+	knownbug.ExpectFailure(t, err)
 }
