@@ -701,3 +701,4 @@ Each file records one decision or one bug: the problem, the options with their n
 - [Assertions on wall-clock latency](wall-clock-assertions.md)
 - [The tests that 65449ab eased, deleted or never ran](eased-tests-of-the-release.md)
 - [Independent tests of 68fca399, and of the fixes of hangs and memory](independent-tests-of-hangs-and-memory.md)
+- [Two kinds of failed seeds (open)](failed-seeds.md)

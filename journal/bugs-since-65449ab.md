@@ -5,15 +5,15 @@ and from whether its test is still expected to fail. The [last check](last-check
 
 | harm | fixed | tried and failed, or no fix possible | not reached | all |
 |---|--:|--:|--:|--:|
-| [Lost or doubled data](#lost-or-doubled-data) | 33 | 11 | 1 | 45 |
+| [Lost or doubled data](#lost-or-doubled-data) | 33 | 11 | 2 | 46 |
 | [Wrong answers](#wrong-answers) | 30 | 12 | 0 | 42 |
 | [Leaks and rights](#leaks-and-rights) | 20 | 4 | 0 | 24 |
-| [Outages and hangs](#outages-and-hangs) | 51 | 7 | 32 | 90 |
+| [Outages and hangs](#outages-and-hangs) | 51 | 7 | 33 | 91 |
 | [Memory](#memory) | 4 | 4 | 3 | 11 |
 | [Needless refusals and overload](#needless-refusals-and-overload) | 20 | 11 | 12 | 43 |
 | [Slowness](#slowness) | 11 | 3 | 22 | 36 |
 | [Operation and status](#operation-and-status) | 25 | 2 | 9 | 36 |
-| **All** | **194** | **54** | **79** | **327** |
+| **All** | **194** | **54** | **81** | **329** |
 
 - **Tried and failed:** an attempt after 65449ab is recorded. It was undone, or the bug remains in a milder form.
 - **No fix possible:** the file argues that two situations which need different results cannot be told apart, or that a released program has the bug.
@@ -68,6 +68,7 @@ and from whether its test is still expected to fail. The [last check](last-check
 | The backup command of b69ded6 omits roles and schemas after the upgrade. | [no fix possible](backup-and-deployment-limits.md) |
 | A drill's copy that is promoted while production is unreachable fences it later. | [no fix possible](restored-cluster-without-a-fence.md) |
 | It still does not if the file is encrypted, or precedes the last full backup. | [not reached](damaged-file-of-changes.md) |
+| In the simulator, changes once expired below the feed's maximum size. | [not reached](failed-seeds.md#changes-expired-below-the-maximum-size) |
 
 ## Wrong answers
 
@@ -211,6 +212,7 @@ and from whether its test is still expected to fail. The [last check](last-check
 | Transactions that were queued behind a pending attempt keep their locks. | [not reached](locks-behind-a-pending-attempt.md)\* |
 | Without its coordinator, a wide attempt stays locked although a healthy shard could abort it. | [not reached](weakened-promises.md) |
 | A split within 10 s of an isolation fails transactions. | [not reached](split-soon-after-an-isolation.md) |
+| In the simulator, an update that queries under a lock keeps losing to others' locks. | [not reached](failed-seeds.md) |
 | A silent leader extends the wait of 4 s by 2 s, and scans, queries and commits do not limit such waits. | [not reached](weakened-promises.md) |
 | A shard whose quorum needs an emptied server waits for the copy of its change log. | [not reached](weakened-promises.md#the-limits) |
 | One shard without a quorum stalls the whole feed, the backup and the standby. | [not reached](change-feed.md) |

@@ -1,7 +1,7 @@
 # The last check
 
 Models that wrote none of the code tested 8a7e5475, and then each group of fixes. The checks below ran on a6997c25, side by side on one machine with 32 busy cores.
-Only [one fix of the TypeScript client](typescript-detour-to-a-faulty-server.md), which the record found, followed that commit. The harnesses are not in this repository.
+Two fixes that they found followed that commit: of [TypeScript's detours](typescript-detour-to-a-faulty-server.md) and of [`forget`](forget-raced-with-a-move.md). The harnesses are not in this repository.
 
 ## Testers
 
@@ -14,7 +14,7 @@ Only [one fix of the TypeScript client](typescript-detour-to-a-faulty-server.md)
 | The fixes of rights | [Two further leaks](limits-counted-forbidden-objects.md#former-members). | Fixed |
 | The later fixes | [An interrupted repair](damaged-file-of-changes.md#an-interrupted-repair) reported success. | Fixed |
 
-TBD
+A last tester tried the four changes that followed, and found no regression: 11,392 traversals under rights matched a model, and 30,883 probes in splits held. It found [an older outage](split-soon-after-an-isolation.md), which is open.
 
 A second reader found the changed tests as strict as before, with three exceptions. The suspension's test checks the warning instead of the listed replacement, which is still early. The Kubernetes test does not read the Job's list of files.
 One case of referents is a level shallower.
@@ -33,7 +33,18 @@ One case of referents is a level shallower.
 
 ## Seeds
 
-TBD
+Nine of the seeds 1,000,001 to 1,100,000 of the mixed workload failed. The last 14,000 ran with the fix of `forget`, and so did the nine again. Another 20,000 passed on 8a7e5475.
+
+| seeds | failure | verdict |
+|---|---|---|
+| 1049541, 1072404 | A shard lost its quorum for good. | [Fixed](forget-raced-with-a-move.md); both pass. |
+| 1085592, 1089953 | An update did not finish. | [Open](failed-seeds.md) |
+| 1080601 | Changes expired early. | [Open](failed-seeds.md#changes-expired-below-the-maximum-size) |
+| 1077073, 1090978 | A call was refused for memory, and repeated within its queue delay of an hour. | Probably the simulator, which gives some workers no memory for waiting calls. Unchanged. |
+| 1076228, 1080359 | "A stale read passed validation" | Probably the checker. Unchanged. |
+
+In both of the last row, the transaction committed nothing, and the checker found a state during its run that explains all its results. Only the stricter rule against a changed and restored item fired, for a counter.
+The trace of the first shows a member of a batch that read the counters which the previous member had just cleared. The checker exempts such a read only if the object's value was read too, and earlier. The second looks alike, but was not traced.
 
 ## Compatibility
 
@@ -73,7 +84,7 @@ Thirty configurations recorded 697,551 transactions and 50,113 probes from Go, T
 A "power cut" killed all servers and kept the page cache. No packet was lost. The checker accepts three results that it once reported: Python's `is_duplicate` after its own repeat of a call without writes,
 `ErrBound` for bounds that no value meets, and a range's denial between two reads of counters.
 
-Of the promises of the brief and of the manual of 65449ab, 37 held, 107 held in part, 8 are broken and 14 were not checked. "In part" means that the other clauses were not checked.
+Of the promises of the brief and of the manual of 65449ab, 36 held, 106 held in part, 10 are broken and 14 were not checked. "In part" means that the other clauses were not checked.
 A verdict covers only these runs and the bugs that it names. The [known issues](../README.md#known-issues) break clauses of further promises.
 
 | promise | verdict |
@@ -112,19 +123,19 @@ A verdict covers only these runs and the bugs that it names. The [known issues](
 | `Close` fails running transactions with `ErrClosed`, or `*PendingError` if their commit was sent; a `*PendingError` never matches a context's error. | held |
 | A transaction commits if its client reaches a server that reaches a majority of each touched replica set, also in partial partitions and without the system shard. | **broken**: [locks behind a pending attempt](pending-batch-locks-other-shards.md); otherwise held |
 | After `kill -9` or `kill -STOP` of two servers, transactions pause briefly and none fails; after a third is killed and all return, applications recover without a restart. | broken, and held after [a fix](typescript-detour-to-a-faulty-server.md) |
-| If the servers split into parts that a Go or TypeScript client all reaches, each transaction goes to the part with its majorities, and one that needs several parts gets `ErrUnavailable`. | held, after [a fix](call-failed-at-the-start-of-a-split.md) |
+| If the servers split into parts that a Go or TypeScript client all reaches, each transaction goes to the part with its majorities, and one that needs several parts gets `ErrUnavailable`. | **broken**: [soon after an isolation](split-soon-after-an-isolation.md); held in the record |
 | Requests for a leaderless shard wait at most 2 s (1.5 s if most replicas are unreachable) and then fail at once; a transaction's waits for connections and leaders total at most 4 s. | **broken**: [on saturated servers](view-outlasts-the-outage-limit.md#open); held in the record |
 | From 2 s after a coordinator's loss, a transaction that needs an object locked by its pending attempt fails with an `ErrUnavailable` that names the attempt. | held |
 | `ErrOverloaded` means not committed; `MaxQueueDelay` bounds each wait in a queue, the last quarter of the timeout is left for running, and by default a burst that fits its timeout is served. | **broken**: [refusals can be late](slow-first-refusals.md); held in part in the record |
 | Every queue and table is bounded: 65,536 transactions wait in a client, a server works on 8,192 requests (4,096 per client) and queues as many, and a leaderless shard uses half of that for 2 s at most. | **broken**: [a leader's subscriptions have no bound](subscriptions-of-a-leader-have-no-bound.md); held in part in the record |
-| A hot object's backlog starves no other object, a paused or cancelled client does not block it beyond a lease (at most 4 s), and a series of views cannot starve a writer. | held in part |
+| A hot object's backlog starves no other object, a paused or cancelled client does not block it beyond a lease (at most 4 s), and a series of views cannot starve a writer. | **broken**: [in two seeds](failed-seeds.md); held in part in the record |
 | An update whose function takes over 4 s fails with `ErrTooLarge` after three or four runs if others keep writing its objects; a faster one makes those writers wait after two conflicts. | held in part |
 | Background work raises other commits' mean latency by about 30% at most, always gets about a tenth of a core per server, and so always ends. | not checked |
 | A server that is much slower than its peers (25 ms on the network, 400 ms per sync, 1 s per read, 50 ms per loop) hands its leadership over, and one in a distant zone is not degraded. | held in part |
 | A server that crashed, or starts on an empty, old or cloned directory, votes only once it has caught up; of two live clones, the one connected for less time stops. | held |
 | A server stopped by SIGTERM keeps its vote, so its clean restart brings shards back while two others are down. | held in part |
 | After a power cut, starting every server in any order is enough; a missing one can be replaced by an empty server under its name, or forgotten, with no acknowledged commit lost. | held |
-| `cluster forget` is refused if the server answers or a shard would have over F forgotten or empty replicas, also for concurrent commands, and takes effect only when most servers and F+1 replicas of every shard answer with data. | held in part |
+| `cluster forget` is refused if the server answers or a shard would have over F forgotten or empty replicas, also for concurrent commands, and takes effect only when most servers and F+1 replicas of every shard answer with data. | held in part; the simulator found [a race](forget-raced-with-a-move.md), which is fixed |
 | `drain` works under load and on a server that is down, continues if the command is interrupted, and is refused if fewer than 2F+1 live servers would remain. | held |
 | A drained or forgotten server that starts again, even from an old disk, exits with status 3, and its ID is never reused; `--join` refuses a running member's name or address. | held in part |
 | A server down, unreachable or not progressing for `--replace-after` (10 min) has its replicas rebuilt, unless over F servers and over a quarter of all are down; one only short of CPU is not replaced. | held in part |
@@ -171,7 +182,7 @@ A verdict covers only these runs and the bugs that it names. The [known issues](
 | The feed has every committed transaction whole, with time, principal and annotation (up to 1,024 bytes), after all that it depends on; any prefix is a consistent state, and all of it the current one. | held |
 | Batched transactions stay separate in the feed, and moves, groups, index entries, idempotency keys, metadata and time markers never appear. | held |
 | Cursors sort as strings, a page without `HasMore` follows every commit before the call, and an expired or foreign cursor fails with `ErrCursorExpired` and never skips a change. | held |
-| No change expires before `--max-age` (72 h) or `--max-size` (16 GiB); a log exceeds the size by at most two 32 MiB segments (a sixteenth more on a new server), and a cursor that no transaction follows never expires. | held in part |
+| No change expires before `--max-age` (72 h) or `--max-size` (16 GiB); a log exceeds the size by at most two 32 MiB segments (a sixteenth more on a new server), and a cursor that no transaction follows never expires. | held in part; [one seed](failed-seeds.md#changes-expired-below-the-maximum-size) may break it |
 | Changes survive failovers, restarts, rebalancing, damage and lost disks, because a replica votes only once it has them. | held |
 | A read of one `Key` has all its changes, also across moves, and `Since` without `After` fails unless all since then are retained; a read of an excluded key is refused. | held |
 | A key's partition is `(xxhash64(key) >> 32) * count >> 32` for up to 256; each keeps the feed's order, and all read `Through` one cursor give a consistent state. | held |
