@@ -7,3 +7,4 @@
 - **Fix.** So does TypeScript. It pings a server that it skips, which may have recovered. Two runs of the same load then had no failure.
 - **Cost.** One assignment per batch of responses, which was not timed.
 - **Test.** "a detour avoids a server that has become unhealthy since its connection opened", in `test/scripted.test.ts`.
+  Its first version failed in 32 of 60 runs, because the mock answered the ping without its flag, and so seemed to have recovered. A real server sets the flag in every batch. With that, the test passed 120 of 120 runs, and failed 10 of 10 without the fix.

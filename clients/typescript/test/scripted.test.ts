@@ -12,14 +12,14 @@ import { waitUntil } from "./cluster.js";
 type Batch = MessageInitShape<typeof wire.ResponseBatchSchema>;
 type Answer = (operation: wire.Request["operation"]) => Partial<Pick<wire.Response, "feed" | "failure" | "items" | "range" | "indexes" | "call" | "grant" | "indexedPrefixes">>;
 
-/** Starts a server with one shard. openSession is called for each connection, and returns what answers its requests. */
-async function startServer(context: TestContext, openSession: (send: (batch: Batch) => void, socket: WebSocket) => Answer, welcome = {}) {
+/** Starts a server with one shard. openSession is called for each connection, and returns what answers its requests. Each batch has the current batchFields. */
+async function startServer(context: TestContext, openSession: (send: (batch: Batch) => void, socket: WebSocket) => Answer, welcome = {}, batchFields = {}) {
   const server = new WebSocketServer({ host: "127.0.0.1", port: 0 });
   await once(server, "listening");
   server.on("connection", async (socket) => {
     await once(socket, "message");
     socket.send(toBinary(wire.WelcomeSchema, create(wire.WelcomeSchema, { clusterId: 1n, shardCount: 1, clusterVersion: 4, hasAdvisoryLocks: true, ...welcome })));
-    const send = (batch: Batch) => socket.send(toBinary(wire.ResponseBatchSchema, create(wire.ResponseBatchSchema, batch)));
+    const send = (batch: Batch) => socket.send(toBinary(wire.ResponseBatchSchema, create(wire.ResponseBatchSchema, { ...batchFields, ...batch })));
     const answer = openSession(send, socket);
     socket.on("message", (data: Buffer) => {
       send({ responses: fromBinary(wire.RequestBatchSchema, data).requests.map(({ id, operation }) => ({ id, ...answer(operation) })) });
@@ -570,25 +570,26 @@ test("a detour avoids a server that has become unhealthy since its connection op
   const httpAddresses: string[] = [];
   let requestCount = 0;
   let unreachableAddresses: string[] = [];
-  let isCutOff = false;
+  const health = { isUnhealthySessionServer: false };
   const refuse = () => ({ failure: create(wire.FailureSchema, { code: wire.Code.UNAVAILABLE, unreachableReplicas: unreachableAddresses.map((httpAddress) => ({ httpAddress })) }) });
   const sessionServer = await startServer(context, () => refuse, { httpAddresses });
   let reportUnhealthy = async () => {};
   const faulty = await startServer(context, (send, socket) => {
     reportUnhealthy = async () => {
-      send({ isUnhealthySessionServer: true });
+      health.isUnhealthySessionServer = true;
+      send({});
       socket.ping();
       await once(socket, "pong");
     };
-    return (operation) => (isCutOff ? (requestCount++, refuse()) : answerRead(operation));
-  });
+    return (operation) => (health.isUnhealthySessionServer ? (requestCount++, refuse()) : answerRead(operation));
+  }, {}, health);
   const healthy = await startServer(context, () => answerRead);
   httpAddresses.push(sessionServer.address, faulty.address, healthy.address);
   const client = await connect(context, sessionServer.address);
   unreachableAddresses = [faulty.address];
   await client.view((tx) => tx.get("first"));
 
-  [isCutOff, unreachableAddresses] = [true, [faulty.address, healthy.address]];
+  unreachableAddresses = [faulty.address, healthy.address];
   await reportUnhealthy();
   await client.view((tx) => tx.get("second"));
   assert.equal(requestCount, 0);
