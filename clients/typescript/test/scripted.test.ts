@@ -567,6 +567,8 @@ test("an update describes its indexed writes after a refused lock, and releases 
 });
 
 test("a detour avoids a server that has become unhealthy since its connection opened", async (context) => {
+  const nowMs = performance.now();
+  context.mock.method(performance, "now", () => nowMs); // a detour waits only about 50 ms for a dial
   const httpAddresses: string[] = [];
   let requestCount = 0;
   let unreachableAddresses: string[] = [];
